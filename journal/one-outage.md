@@ -35,12 +35,13 @@ Each piece sends every page of a moved sale a `clocks` message, just when the se
 
 ## Results
 
-Each is one run, on a machine that other work kept busy. The first two have 27,000 pages, TLS and a throttled gateway, and the bundled client with [its new retries](bugs/retries-missed-the-grace.md).
+Each is one run, on a machine that other work kept busy. The restart and the ledgers' outage have 27,000 pages, TLS and a throttled gateway, and the bundled client with [its new retries](bugs/retries-missed-the-grace.md).
 
 | | Before | After |
 |---|---|---|
 | Every server restarts: timely bids shut out, of 12 | 5 to 11 | 0 |
 | Their lots' end, after the fault | 8 s | 113 s |
+| The same with 18,000 pages: `gavel load`'s bids refused as `closed` | 679, and it now fails the run | 0 |
 | The ledgers are away for 10 s: shut out, of 20 | 9 and 13 | 0 |
 | Their lots' end | 17 s | 103 s |
 | Both gateways freeze for 3 to 8 s beside a broadcaster: outages not given back whole | 10 of 12 | 0 of 4 |

@@ -148,6 +148,17 @@ public final class Router {
     }
   }
 
+  /**
+   * The same for staff, but only if the owner is in another region. From nearer, a first command
+   * reaches it in time, and their tools would make every gateway a guest everywhere.
+   */
+  public void visitIfFar(String sale) {
+    ShardRoute shard = shards.holding(sale);
+    if (shard != null && shard.owner != null && watermarks.isFar(shard.owner)) {
+      visit(sale);
+    }
+  }
+
   /** Null for a gateway, which takes bids in any sale. */
   public @Nullable Invitations invitations() {
     return cell.byInvitation() ? invitations : null;

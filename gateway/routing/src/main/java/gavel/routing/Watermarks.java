@@ -267,6 +267,12 @@ final class Watermarks {
         : new BidDate(latest, earliest, !node.clock.isEchoed());
   }
 
+  /** Whether the link's node allows for its length. */
+  boolean isFar(Link link) {
+    Listener node = nodes.get(link);
+    return node != null && node.distance().isFar();
+  }
+
   boolean isLeaving() {
     return leaving;
   }

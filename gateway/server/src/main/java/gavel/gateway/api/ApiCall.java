@@ -137,7 +137,7 @@ final class ApiCall {
    */
   private static Client meetBidder(Router router, Request request, Client client) {
     if (!request.isFromBidderInSale()) {
-      return client;
+      return request.isFromClerkInSale() ? meetClerk(router, request, client) : client;
     }
     router.visit(request.sale());
     Consumer<FullHttpResponse> mark =
@@ -150,6 +150,17 @@ final class ApiCall {
           }
         };
     return new Client(client.sender(), client.awaited(), mark.andThen(client.reply()));
+  }
+
+  /** Only the answer shows that the sale is the clerk's own, and by then its owner is known. */
+  private static Client meetClerk(Router router, Request request, Client client) {
+    Consumer<FullHttpResponse> visit =
+        response -> {
+          if (response.status().code() < 400) {
+            router.visitIfFar(request.sale());
+          }
+        };
+    return new Client(client.sender(), client.awaited(), visit.andThen(client.reply()));
   }
 
   private void begin() {

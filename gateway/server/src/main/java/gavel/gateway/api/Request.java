@@ -30,6 +30,7 @@ import java.security.NoSuchAlgorithmException;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** What a client asked, once its route is known and its right to that route is checked. */
@@ -87,10 +88,19 @@ final class Request {
 
   /** Whether it is about a sale, and is from one of its bidders or is a clerk's bid for one. */
   boolean isFromBidderInSale() {
+    return isInSaleFrom(role -> !role.isStaff() || route.equals(Routes.CLIENT_BID));
+  }
+
+  /** Whether it is about a sale, and is from staff whose next command may race an end. */
+  boolean isFromClerkInSale() {
+    return isInSaleFrom(role -> role.includes(Role.CLERK));
+  }
+
+  private boolean isInSaleFrom(Predicate<Role> sender) {
     try {
       return route.segments().contains("{sale}")
           && headers.contains(HttpHeaderNames.AUTHORIZATION)
-          && (!caller().role().isStaff() || route.equals(Routes.CLIENT_BID))
+          && sender.test(caller().role())
           && caller().covers(sale());
     } catch (Problem _) {
       return false;

@@ -3,6 +3,7 @@ package gavel.gateway.api;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.gateway.auth.Role;
+import gavel.ports.Deadlines;
 import gavel.protocol.wire.Request;
 import java.util.ArrayList;
 import java.util.List;
@@ -79,6 +80,16 @@ class DatedStaffApiTest extends ApiFixture {
     post(SALE + "/lots", admin, "[" + ENTRY + ",'lot':'1'}]").is(503);
     ledger.pass(400);
     assertThat(ledger.watermark.getKeptOpenCount()).isOne();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"320,true,true", "0,true,false", "320,false,false"})
+  void aFarClerksReadAsksForTheLease(int distanceMillis, boolean isOwn, boolean asks) {
+    ledger.distanceMillis = distanceMillis;
+    ledger.pass(2 * Deadlines.IN_USE);
+    get(SALE + "/bidders", isOwn ? admin : token("other", "kit", Role.ADMIN));
+    ledger.pass(400);
+    assertThat(ledger.watermark.getSalesInUseCount()).isEqualTo(asks ? 1 : 0);
   }
 
   @Test

@@ -89,6 +89,8 @@ final class InMemoryLedger implements Loop, Network {
 
   boolean wantsWatermarks;
 
+  int distanceMillis;
+
   /** What its heartbeats state. It takes no flat bids, so set this only after the last bid. */
   int format;
 
@@ -393,6 +395,7 @@ final class InMemoryLedger implements Loop, Network {
           GatewayHeartbeat.newBuilder()
               .setNode(NODE.getName())
               .setTime(wallMillis())
+              .setDistanceMs(distanceMillis)
               .addOwned(owned);
       deliver(Message.newBuilder().setHeartbeat(wantsWatermarks ? beat.setClock(millis()) : beat));
     }
