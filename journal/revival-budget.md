@@ -24,6 +24,19 @@ When a share is refused, its earlier sales are packed at once. Packing any sale 
 
 **Borrowed packs** had their own limit of 256 MB, which was half of that test's disk, and their room came back only after 2,048 drops. They now take at most an eighth of what is left, and are reclaimed as they are given back.
 
+## Measured
+
+The separately run test's four cases, with disks that held 55 MB before. Each had stopped two ledgers. The machine was overloaded, and each figure is one run.
+
+| Request | Disk, MB | Held afterwards, MB | Outcome |
+|---|---|---|---|
+| An erasure in 150 sales, with rounds 1 s apart | 500 | 58, and 216 at most | Ended in 244 s |
+| 150 late bids | 500 | 154 | All were answered |
+| A vouch with 30,300 bookings | 500 | 91 | Ended within 60 s |
+| A resend of 120 sales, with rounds an hour apart | 400 | 113 | Was waiting for room when it was stopped at 100 s |
+
+That test gives the erasure 100 s, and so twice could not judge. The erasure must write the whole past again, and the row above is from the same test with 300 s.
+
 ## Cost
 
 With a cold store, an erasure or a resend that needs more than its share waits up to two hours for each further one. With 100 GB free and all of a past of 54 GB, that is some eight hours, **by arithmetic**. Resending from the packs would avoid it, and was not built.
