@@ -331,7 +331,8 @@ public final class Gateway implements AutoCloseable {
             new ChannelInitializer<ServerChannel>() {
               @Override
               protected void initChannel(ServerChannel door) {
-                door.pipeline().addLast(new SocketLimit(Capacity.MACHINE.sockets()));
+                door.pipeline()
+                    .addLast(new SocketLimit(Capacity.MACHINE.sockets(limits.connections())));
                 door.pipeline().addLast(accepting);
               }
             })

@@ -24,9 +24,13 @@ public record Capacity(long files, long bytes) {
     return new Capacity(system.getMaxFileDescriptorCount(), bytes);
   }
 
-  /** The most client sockets, with those that have no place. Further ones wait to be accepted. */
-  public int sockets() {
-    return Math.clamp(files - reserve(), 1, Integer.MAX_VALUE);
+  /**
+   * The most client sockets, with those that have none of so many places. Further ones wait to be
+   * accepted. Files alone are no limit, since a container may allow millions.
+   */
+  public int sockets(int places) {
+    long most = Math.min(files - reserve(), places + bytes / BYTES_A_CONNECTION);
+    return Math.clamp(most, 1, Integer.MAX_VALUE);
   }
 
   /** The most places that leave files for those who wait for one, and for health checks. */

@@ -41,6 +41,6 @@ final class Shared {
   }
 
   boolean isOutOfFiles() {
-    return sockets.get() >= Capacity.MACHINE.sockets();
+    return sockets.get() >= Capacity.MACHINE.sockets(limits.connections());
   }
 }

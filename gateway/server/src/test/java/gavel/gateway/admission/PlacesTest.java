@@ -185,7 +185,8 @@ class PlacesTest {
   @Test
   void theDefaultLeavesFilesForLinksAndFitsTheMemory() {
     assertThat(new Capacity(20_000, 2L << 30).places()).isEqualTo(19_000);
-    assertThat(new Capacity(20_000, 2L << 30).sockets()).isEqualTo(19_500);
+    assertThat(new Capacity(20_000, 2L << 30).sockets(19_000)).isEqualTo(19_500);
+    assertThat(new Capacity(1 << 20, 2L << 30).sockets(65_536)).isEqualTo(131_072);
     assertThat(new Capacity(1024, 2L << 30).places()).isEqualTo(768);
     assertThat(new Capacity(1 << 20, 2L << 30).places()).isEqualTo(65_536);
   }
