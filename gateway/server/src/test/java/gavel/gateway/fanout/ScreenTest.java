@@ -120,6 +120,22 @@ class ScreenTest implements Pressure {
         .isInstanceOf(AssertionError.class);
   }
 
+  /** An open limit where anyone may sign up: see journal/signing-up.md. */
+  @Test
+  @Tag("known-limit")
+  void manyAccountsStillTakeTheRoomThatIsKeptForAnyToken() {
+    lane.memory.charge((1 << 30) - (1 << 20));
+    for (int account = 0; lane.memory.hasRoom(true, true); account++) {
+      Screen screen = screen();
+      screen.watches.setSignedIn(true, "made-up " + account);
+      screen.watches.watch(Topics.of("s", "1"), 0);
+    }
+    Screen honest = screen();
+    honest.watches.setSignedIn(true, "ann");
+    assertThatThrownBy(() -> honest.watches.watch(Topics.of("another house's", "1"), 0))
+        .hasMessageContaining("no room");
+  }
+
   @Test
   void aLaneHasRoomForAsManyPagesAsAGatewayHasConnections() {
     List<Topic> page = IntStream.range(0, 50).mapToObj(n -> Topics.of("s", "" + n)).toList();
