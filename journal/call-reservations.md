@@ -62,8 +62,19 @@ Lists in JSON were read by the two workers that render everyone's pages. They no
 - One house may have 204 MiB of bodies in transit, and as much waiting, where it had 256 MiB.
 - A large file of one house still waits while two of another's are at work. It goes next, but a stalled store makes that wait as long as
   the store's timeout.
-- Growths are estimates. The tests check the accounting, and only runs of real processes check the heap.
+- Growths are estimates. The tests check the accounting, and only runs of real processes check the heap. The first such flood
+  [found one that was wrong](bugs/empty-objects-outgrew-a-reservation.md).
 - A page that waits for a worker is bounded by count, at 384 pages of 512 KiB, and is in no reservation.
+
+## Afterwards, on real processes
+
+Each ran on three cores of a busy machine.
+
+| Case | Before | After |
+|---|---|---|
+| 120 requests to match at once | The gateway answered nobody | It answered throughout, at about 1.1 GiB. 88 got 200, and 32 were still waiting when their clients left after 150 s |
+| 320 abandoned uploads to a silent store | It exited after about 290 | It lived in both runs, and refused 71 and 72 |
+| A store that takes 3 to 7 s | Bids waited 6 to 16 s | The slowest of 1,116 took 0.13 s |
 
 **Tests.** `EveryRouteUnderStallsTest` sends every route at seeded sizes up to its limit, stalls the store, the mail server, the readers of
 files and the ledger, and abandons half of the calls. It takes its routes from `Routes.ALL`, so a new one is covered. `ClientMemoryTest`

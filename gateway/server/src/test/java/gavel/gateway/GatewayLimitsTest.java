@@ -62,7 +62,7 @@ class GatewayLimitsTest extends GatewayFixture {
     Duration idle = Duration.ofMinutes(5);
     restart(1, new Limits(99, 1 << 30, 100_000, 1024, 9, 9, 99, 25_000, idle, idle));
     int charged = 10_000;
-    for (int n = 1; n <= 8; n++) {
+    for (long n = 1; n <= 8; n++) {
       String whole = listFrom("rival", charged + 1);
       socket().getOutputStream().write(whole.substring(0, whole.length() - 1).getBytes(UTF_8));
       while (gateway.bodyBytesOfStaff() < n * charged) {

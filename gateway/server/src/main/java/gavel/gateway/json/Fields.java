@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
+import tools.jackson.core.StreamReadConstraints;
 import tools.jackson.databind.DeserializationFeature;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -22,8 +23,12 @@ public final class Fields {
   public static final int MAX_LINE_CHARS = 1_000;
   public static final int MAX_PROSE_CHARS = 20_000;
 
+  /** A token takes up to 64 bytes in a tree, and the largest body could have 22 million. */
+  private static final StreamReadConstraints LIMITS =
+      JsonWriter.FACTORY.streamReadConstraints().rebuild().maxTokenCount(4_000_000).build();
+
   private static final JsonMapper MAPPER =
-      JsonMapper.builder(JsonWriter.FACTORY.copy())
+      JsonMapper.builder(JsonWriter.FACTORY.rebuild().streamReadConstraints(LIMITS).build())
           .enable(DeserializationFeature.FAIL_ON_READING_DUP_TREE_KEY)
           .build();
 

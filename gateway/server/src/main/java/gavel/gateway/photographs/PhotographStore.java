@@ -98,9 +98,9 @@ public final class PhotographStore {
   public byte[] read(String id, Size size) {
     String name = name(id, size);
     var own = new CompletableFuture<byte[]>();
-    var shared = beingRead.computeIfAbsent(name, _ -> own);
-    if (shared.equals(own)) {
-      var _ = own.completeAsync(() -> load(name), Runnable::run);
+    var shared = beingRead.putIfAbsent(name, own);
+    if (shared == null) {
+      shared = own.completeAsync(() -> load(name), Runnable::run);
       beingRead.remove(name);
     }
     try {

@@ -169,4 +169,11 @@ class CallMemoryTest extends ApiFixture {
     post(SALE + "/bids/import", admin, "Lot,Bidder,Amount\n1,ada,500\n").is(200, "accepted=1");
     get(SALE + "/bidders/ben", admin).is(404);
   }
+
+  @Test
+  void aListOfMillionsOfEmptyObjectsIsRefusedBeforeItOutgrowsItsReservation() {
+    timedSale("");
+    post(SALE + "/lots", admin, "[" + "{},".repeat(2_000_000) + "{}]")
+        .refuses(400, "invalid", "Token count");
+  }
 }
