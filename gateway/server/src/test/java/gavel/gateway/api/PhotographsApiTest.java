@@ -184,8 +184,13 @@ class PhotographsApiTest extends ApiFixture {
   @Test
   void oneNameInTwoFoldersIsTwoPhotographs() throws IOException {
     String file =
-        "Lot,Title,Opening,Image,Image 2\n1,Vase,100,C:\\Day1\\a.png,\n2,Rug,50,day2/a.png,\n"
-            + "3,Jug,5,day1/b.png,day2/b.png\n4,Urn,5,day1/c.png,\n";
+        """
+        Lot,Title,Opening,Image,Image 2
+        1,Vase,100,C:\\Day1\\a.png,
+        2,Rug,50,day2/a.png,
+        3,Jug,5,day1/b.png,day2/b.png
+        4,Urn,5,day1/c.png,
+        """;
     send("POST", SALE + "/catalogue", admin, file).is(200, "created=4");
     match("a.png", "other/b.png", "day2/c.png").is(200, "lots=[]", "unmatched/2/name=day2/c.png");
     match("export/c.png").is(200, "lots/0/lot=4");
