@@ -37,6 +37,10 @@ final class SimStore implements ObjectStore {
   final NavigableMap<String, ByteString> objects = new TreeMap<>();
   final Set<String> damaged = new HashSet<>();
   long requests;
+
+  /** Added to each way of every job. */
+  int extraMillis;
+
   int longestListing;
 
   /** What each of a job's listings adds to its time. */
@@ -132,7 +136,7 @@ final class SimStore implements ObjectStore {
   }
 
   private long delay() {
-    return world.spread(1, health == Health.SLOW ? 2000 : 20);
+    return extraMillis + world.spread(1, health == Health.SLOW ? 2000 : 20);
   }
 
   private <T> Runnable attempt(

@@ -269,6 +269,8 @@ class ColdStoreTest {
     awaitCold(site);
     site.machines.forEach(it -> it.retireAfterMillis = 3_600_000);
     restartInTurn(site);
+    // A member's answer would hurry the write too, if it came after the store's.
+    site.sale.store.extraMillis = 20;
     ByteString query =
         Messages.query(Query.Kind.LOTS, new Lot(PAST, "")).setLimit(1000).build().toByteString();
     Gateway gateway = site.cluster.gateways.getFirst();
