@@ -107,7 +107,8 @@ final class SealedBooks {
   }
 
   /**
-   * Checks a lot's book against its opening, and returns the bids that it still had at its close.
+   * Checks a lot's book against its opening, and returns the bids that it still had at its close,
+   * in the order of entry.
    */
   private static List<Event> replay(Lot lot, List<Event> events) {
     SequencedMap<String, Event> book = new LinkedHashMap<>();
@@ -134,12 +135,22 @@ final class SealedBooks {
       opened |= event.getType() == Event.Type.OPENED;
       last = event;
     }
-    List<Event> standing =
-        book.values().stream()
-            .sorted(Comparator.comparingLong(Event::getAmount).reversed())
-            .toList();
-    requireSame(lot, opened ? standing : List.of(), played);
+    List<Event> standing = List.copyOf(book.values());
+    requireSame(lot, byBidder(opened ? standing : List.of()), byBidder(played));
+    // Each is played at what its limit leaves of it. One that was dropped shows no such amount.
+    List<String> entered = List.copyOf(book.keySet());
+    List<Event> placed =
+        played.stream().filter(it -> it.getType() == Event.Type.BID_ACCEPTED).toList();
+    Comparator<Event> rank =
+        Comparator.comparingLong(Event::getAmount)
+            .reversed()
+            .thenComparingInt(it -> entered.indexOf(it.getBidder()));
+    requireSame(lot, placed.stream().sorted(rank).toList(), placed);
     return opened ? List.of() : standing;
+  }
+
+  private static List<Event> byBidder(List<Event> bids) {
+    return bids.stream().sorted(Comparator.comparing(Event::getBidder)).toList();
   }
 
   /** A limit may have cut a bid on its way. */
