@@ -24,6 +24,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.MissingNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /**
  * Applies the logs that earlier releases left unapplied, as made by {@code
@@ -96,13 +98,24 @@ class UnappliedLogIT {
         String where =
             then.get("bidder").asString() + " " + then.get("path").asString() + " " + key;
         Answer now = lastingAnswer(http, request(then, cluster));
-        compare(where, then.get("answer"), now.json(), restored && key.isEmpty());
+        compare(where, rightAnswer(then), now.json(), restored && key.isEmpty());
         if (then.has("bytes")) {
           assertThat(now.body()).isEqualTo(then.get("bytes").asString());
         }
       }
     }
     assertThat(differences).isEmpty();
+  }
+
+  /** The book of 0.7.0 named the either/or bid of Ann, who had bought, and not Cat's behind it. */
+  private static JsonNode rightAnswer(JsonNode then) {
+    if (then.get("path").asString().equals("/v1/sales/sealed/calls")
+        && then.at("/answer/lots/0") instanceof ObjectNode line
+        && line.path("leader").asString("").equals("ann")) {
+      line.put("leader", "cat").put("paddle", 300).put("source", "internet");
+      List.of("either_or", "plus_one").forEach(name -> line.set(name, MissingNode.getInstance()));
+    }
+    return then.get("answer");
   }
 
   /** The records of 0.4.0 and earlier have no method, and hold a bid's body as JSON. */
