@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
+import java.util.stream.Stream;
 
 /** Bidders and clerks who leave maximums in sealed books and cancel them. */
 final class SealedBooks {
@@ -91,7 +92,7 @@ final class SealedBooks {
           recorded == (each.done() ? 1 : 0), () -> each + " is recorded " + recorded + " times");
     }
     Map<Lot, List<Event>> left = new HashMap<>();
-    histories.forEach((lot, events) -> left.put(lot, replay(lot, events)));
+    withOwnOpenings(histories).forEach((lot, events) -> left.put(lot, replay(lot, events)));
     left.forEach(
         (lot, book) -> {
           List<Event> next = histories.get(new Lot(lot.sale(), lot.id() + "-R"));
@@ -104,6 +105,34 @@ final class SealedBooks {
                     .toList());
           }
         });
+  }
+
+  /** An opening that made a new lot played the book there. This gives those events back. */
+  private static Map<Lot, List<Event>> withOwnOpenings(Map<Lot, List<Event>> histories) {
+    Map<Lot, List<Event>> own = new HashMap<>(histories);
+    histories.forEach(
+        (lot, events) -> {
+          Lot next = new Lot(lot.sale(), lot.id() + "-R");
+          List<String> openings =
+              events.stream()
+                  .filter(it -> it.getType() == Event.Type.OPENED)
+                  .map(Event::getKey)
+                  .toList();
+          List<Event> later = histories.get(next);
+          if (later != null
+              && events.stream()
+                  .anyMatch(
+                      it ->
+                          it.getType() == Event.Type.CLOSED
+                              && it.getStatus() == LotStatus.VOID
+                              && openings.contains(it.getKey()))) {
+            own.put(
+                lot,
+                Stream.concat(events.stream(), later.stream().filter(Event::getWasHeld)).toList());
+            own.put(next, later.stream().filter(it -> !it.getWasHeld()).toList());
+          }
+        });
+    return own;
   }
 
   /**

@@ -4,6 +4,7 @@ import gavel.ports.Deadlines;
 import gavel.protocol.auction.Actor;
 import gavel.protocol.auction.BidKind;
 import gavel.protocol.auction.Command;
+import gavel.protocol.auction.Reoffer;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -84,6 +85,9 @@ final class Simulation {
     bidders = new Bidders(world, clients, evidence, !scenario.oneBadMachine());
     restrictions = new Restrictions(world, clients);
     slips = new Slips(world, clients, evidence, staff);
+    staff.onReplay =
+        (lot, answer) ->
+            slips.reoffered(lot, Reoffer.newBuilder().setLot(lot.id()).build(), answer);
     lastCalls = new LastCalls(world, clients, evidence, staff, slips);
     saleLives = new SaleLives(world, clients, evidence, staff);
     commissions = new Commissions(world, clients, evidence, staff);

@@ -12,6 +12,7 @@ import gavel.protocol.auction.Rostrum;
 import gavel.protocol.auction.SaleTerms;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
@@ -43,6 +44,9 @@ final class Staff {
   private final List<Lot> firstLots = new ArrayList<>();
   private final Revisions revisions;
   private int working;
+
+  /** Takes on the new lot that an opening has made. */
+  BiConsumer<Lot, Result> onReplay = (_, _) -> {};
 
   Staff(World world, Clients clients, Evidence evidence) {
     this.world = world;
@@ -187,11 +191,21 @@ final class Staff {
                   .setLot(lot.id())
                   .setVersion(view.getVersion())
                   .setAction(nextAction(view));
+          // An opening places the bids again on a new lot, if their leader may no longer buy.
+          int mayVoid = step.getAction() == Rostrum.Action.OPEN && view.getPrice() > 0 ? 1 : 0;
+          evidence.countVoids(lot, mayVoid);
           // The answer may be a refusal, because a bid or a pause came first.
           clients.staff(
               lot.sale(),
               Command.newBuilder().setRostrum(step),
-              answer -> world.after(world.spread(50, 1500), () -> call(remaining)));
+              answer -> {
+                if (answer.hasLot() && !answer.getLot().getView().getLot().equals(lot.id())) {
+                  onReplay.accept(lot, answer);
+                } else {
+                  evidence.countVoids(lot, -mayVoid);
+                }
+                world.after(world.spread(50, 1500), () -> call(remaining));
+              });
         });
   }
 
