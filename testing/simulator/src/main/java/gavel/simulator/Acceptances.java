@@ -33,6 +33,10 @@ final class Acceptances {
       LotSpec.newBuilder().setLot(LOT.id()).setTitle("Jug").setOpening(Staff.INCREMENT);
   private boolean busy = true;
   private boolean hasBid;
+
+  /** Whether the notice has changed since a bid was last judged under it. */
+  private boolean isAmended;
+
   private int version;
   private int accepted;
   private long maximum;
@@ -98,7 +102,11 @@ final class Acceptances {
             // A vouch pauses every sale.
             var resume = Command.newBuilder().setResume(Resume.getDefaultInstance());
             clients.staff(LOT.sale(), resume, _ -> bid());
+          } else if (code.equals("lot_changed") && isAmended) {
+            // It names no edition, and a gateway may date it a little before the new notice.
+            bid();
           } else {
+            isAmended = false;
             hasBid |= code.isEmpty();
             finish(code.equals(accepted == version ? "" : "conditions_not_accepted"), answer);
           }
@@ -108,6 +116,7 @@ final class Acceptances {
   /** As an edit or an upload does. Only a fresh index can find the lot by its new estimate. */
   private void amend() {
     long estimate = lot.getLowEstimate() + 2 * Staff.INCREMENT;
+    isAmended = true;
     lot.setLowEstimate(estimate).setNotice("Now " + estimate);
     if (lot.getImagesCount() < 3) {
       lot.addImages("1_" + estimate + ".jpg");
