@@ -44,7 +44,7 @@ paths:
         - $ref: "#/components/parameters/based_on"
         - name: Edition
           in: header
-          description: The sale's edition as the bidder saw it. The bid is refused as charges_changed if a rate that it could pay has since risen, and as lot_changed if the lot's quantity, or what would need same_goods, has since changed, or the edition is from before a recovery or has yet to be reached. It counts in place of Made-At and Made-Ago.
+          description: The sale's edition as the bidder saw it. The bid is refused as charges_changed if a rate that it could pay has since risen, and as lot_changed if the lot's quantity, its saleroom notice, or what would need same_goods, has since changed, or the edition is from before a recovery or has yet to be reached. It counts in place of Made-At and Made-Ago.
           schema: {type: integer, format: int64, minimum: 0, maximum: 999999999999999999}
         - name: Max-Total
           in: header
@@ -56,7 +56,7 @@ paths:
           schema: {type: integer, format: int64, minimum: 1, maximum: 999999999999999999}
         - name: Made-At
           in: header
-          description: When the bid was made, in Unix milliseconds of server time. If a rate of premium or tax rose before a gateway read it, the bid is refused as charges_changed. If the title or quantity has changed, it is refused as lot_changed.
+          description: When the bid was made, in Unix milliseconds of server time. If a rate of premium or tax rose before a gateway read it, the bid is refused as charges_changed. If the title, saleroom notice or quantity has changed, it is refused as lot_changed.
           schema: {type: integer, format: int64, minimum: 1, maximum: 999999999999999999}
       requestBody:
         required: true
