@@ -11,10 +11,6 @@ import gavel.client.Bid;
 import gavel.client.GavelClient;
 import gavel.ports.Release;
 import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpRequest.BodyPublishers;
-import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -47,7 +43,6 @@ class RollingUpgradeIT {
   private final AtomicLong highest = new AtomicLong(STEP);
   private final List<Bidder> bidders = new ArrayList<>();
   private volatile boolean bidding = true;
-  private boolean upgraded;
 
   @TempDir Path dir;
   private Path previous;
@@ -143,40 +138,36 @@ class RollingUpgradeIT {
     // One gateway goes early, so that gateways of each release meet ledgers of each.
     for (String node : List.of("gateway-1", "ledger-1", "ledger-2", "ledger-3", "accounts")) {
       upgrade(node);
-      assertThat(revocationOfEveryone()).as("after %s", node).contains("upgrading");
+      assertThat(bidPastANotice("after-" + node)).as("after %s", node).isEqualTo("accepted");
     }
     // These take twice as long as the ledgers wait for gateways to link.
     awaitReceipts(60);
     await(survey -> survey.notUpgraded().equals(List.of("gateway-2")));
     await(survey -> survey.healthy() && survey.format() == Release.PREVIOUS_FORMAT);
-    assertThat(revocationOfEveryone()).contains("upgrading");
+    assertThat(bidPastANotice("before-the-last")).isEqualTo("accepted");
 
     upgrade("gateway-2");
     await(survey -> survey.format() == Release.FORMAT && survey.notUpgraded().isEmpty());
-    upgraded = true;
-    assertThat(revocationOfEveryone()).contains("\"everyone\":true");
+    assertThat(bidPastANotice("upgraded")).isEqualTo("lot_changed");
     aCloseIsArchivedAndSettled("last");
     awaitReceipts(5);
   }
 
   /**
-   * A revocation of everyone in another house, which only the new format can hold, through the
-   * gateway that goes first. Gives the first answer that is not a passing failure.
+   * Bids from before a new lot's saleroom notice, which only the new format refuses, through the
+   * gateway that goes first.
    */
-  private String revocationOfEveryone() throws Exception {
-    String admin = gavel("token", "ann", "--role=admin", "--house=other", "--dir", dir).succeeded();
-    HttpRequest revocation =
-        HttpRequest.newBuilder(URI.create(cluster.gateways().getFirst() + "/v1/revocations"))
-            .header("Authorization", "Bearer " + admin.strip())
-            .header("Idempotency-Key", "everyone")
-            .POST(BodyPublishers.ofString("{\"everyone\":true}"))
-            .build();
-    try (HttpClient http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
-      return PatientApi.first(
-              () -> http.sendAsync(revocation, BodyHandlers.ofString()).join(),
-              answer ->
-                  answer.statusCode() != 503 || (!upgraded && answer.body().contains("upgrading")))
-          .body();
+  private String bidPastANotice(String id) throws Exception {
+    String lot = SALE + "/lots/" + id;
+    assertThat(staff.sendJson("PUT", lot, lot("Chest"))).matches(ApiClient.Answer::ok);
+    long seen = staff.get(SALE).body().get("edition").asLong();
+    assertThat(staff.sendJson("POST", lot + "/edit", Map.of("notice", "A reproduction")))
+        .matches(ApiClient.Answer::ok);
+    Bidder ann = bidders.getFirst();
+    try (var client = new GavelClient(List.of(URI.create(ann.gateway)), PATIENCE)) {
+      var bid = new Bid("spring", id, id, STEP, Bid.Kind.EXACT, null, seen);
+      Answer answer = client.bid(ann.token, bid);
+      return answer.status() == 201 ? "accepted" : answer.json().path("code").asString("");
     }
   }
 
