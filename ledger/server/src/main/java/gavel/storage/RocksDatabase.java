@@ -62,7 +62,7 @@ public final class RocksDatabase implements Database, AutoCloseable {
   private final Worker compactor;
   private final TableLoader tables;
   private final File disk;
-  private volatile Space space = new Space(0, 0);
+  private volatile Space space;
 
   /** The keyspaces whose last pairs have yet to come. */
   private final Set<Long> loading = ConcurrentHashMap.newKeySet();
@@ -83,6 +83,7 @@ public final class RocksDatabase implements Database, AutoCloseable {
       }
       throw failure(e);
     }
+    this.space = measureDisk();
     this.writer = new Worker("state-write", onFailure);
     this.flusher = new Worker("state-flush", onFailure);
     this.reader = new Worker("state-read", onFailure);
@@ -237,8 +238,12 @@ public final class RocksDatabase implements Database, AutoCloseable {
 
   @Override
   public Space space() {
-    reader.submit(() -> space = new Space(disk.getUsableSpace(), disk.getTotalSpace()));
+    reader.submit(() -> space = measureDisk());
     return space;
+  }
+
+  private Space measureDisk() {
+    return new Space(disk.getUsableSpace(), disk.getTotalSpace());
   }
 
   @Override

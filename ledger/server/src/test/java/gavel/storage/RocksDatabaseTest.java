@@ -29,6 +29,14 @@ class RocksDatabaseTest {
   @TempDir Path folder;
 
   @Test
+  void theDisksSpaceIsKnownFromTheStart() throws Exception {
+    RocksDatabase.loadLibrary();
+    try (var database = new RocksDatabase(folder, Runnable::run, Throwable::printStackTrace)) {
+      assertThat(database.space().size()).isPositive();
+    }
+  }
+
+  @Test
   void aFlushDoesNotWaitForACompactionThatNeverRuns() throws Exception {
     RocksDatabase.loadLibrary();
     var changes = List.of(new Database.Changes(1, List.of(Map.entry(new byte[1], new byte[1]))));

@@ -51,12 +51,14 @@ public final class DiskShares {
   private final Map<String, Long> silentSince = new HashMap<>();
   private List<String> overShare = List.of();
   private List<String> outOfRoom = List.of();
-  private Database.Space space = new Database.Space(0, 0);
+  private Database.Space space;
   private long reviewAt = Long.MIN_VALUE;
 
   public DiskShares(Services services, Collection<Replica> replicas) {
     this.services = services;
     this.replicas = replicas;
+    // A heartbeat may go before the first review, and zeros would pass for a full disk.
+    space = services.keyspaces().space();
   }
 
   public void tick() {
