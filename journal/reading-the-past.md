@@ -54,3 +54,5 @@ It puts the packs on a shelf and not in memory, so its memory is bounded and the
 `ColdStoreTest` has a case for each row above. `PastRecoveriesTest` takes ten steps in a random order: an adjustment, an erasure, a resend, late bids, a restart, a lost disk, a lost mount, a renewal, a vouch and a restore. `-Dpast.seeds=N` runs more seeds.
 
 The simulator's rule that one bad machine causes no error was wrong for a late bid on a cold sale while the store fails, which is the documented 503. It now excuses only a bid on a booked lot, with a cold store that failed in the last 2 s.
+
+The replay also hid a planted bug, `snapshot-stays-partial`. Its test damaged the lost cluster's packs, and the owner now made them again from that cluster's log, so the restored cluster needed no second snapshot. Asserting that its own folder was enough did not catch the bug either. The test now removes that log first, and fails with the bug.

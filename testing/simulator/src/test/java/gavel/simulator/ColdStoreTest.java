@@ -24,7 +24,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -253,7 +252,7 @@ class ColdStoreTest {
   @Test
   void anObjectThatTheStoreLosesIsNoticedAndSoIsItsReturn() {
     PastSite site = cold(9);
-    forgetTheLog(site);
+    site.forgetTheLog();
     var objects = shelved(site, "/past/");
     site.sale.store.objects.remove(objects.keySet().iterator().next());
     site.sale.await(() -> site.machines.stream().allMatch(it -> lacksPacks(site, it)));
@@ -284,7 +283,7 @@ class ColdStoreTest {
   @Test
   void damageThatNobodyReadsIsNoticed() {
     PastSite site = cold(14);
-    forgetTheLog(site);
+    site.forgetTheLog();
     site.sale.store.unreadable = name -> name.contains("/past/");
     site.sale.await(() -> site.machines.stream().allMatch(it -> lacksPacks(site, it)));
   }
@@ -297,14 +296,6 @@ class ColdStoreTest {
     site.sale.store.damaged.addAll(shelved(site, "/past/").keySet());
     assertThat(site.read()).isEqualTo(site.before);
     site.sale.await(() -> !readsAsLacking(site) && site.cluster.unrest() == null);
-  }
-
-  /** What is left of the archive then begins after the sale went cold. */
-  private static void forgetTheLog(PastSite site) {
-    Set<String> runs = shelved(site, "/runs/").keySet();
-    site.renew();
-    site.sale.awaitArchived();
-    site.sale.store.objects.keySet().removeAll(runs);
   }
 
   /** Has the owner read its store, as a renewal does. */
@@ -364,7 +355,7 @@ class ColdStoreTest {
   @Test
   void aCheckNamesTheFolderThatHasTheOnlySoundCopy() throws IOException {
     PastSite site = cold(18);
-    forgetTheLog(site);
+    site.forgetTheLog();
     var parents = shelved(site, "/past/").keySet();
     String lost = site.machines.getFirst().affiliation().getId();
     site.sale.loseEverythingAndRestore();
@@ -381,7 +372,7 @@ class ColdStoreTest {
   @ValueSource(booleans = {false, true})
   void anOwnerWithTheWrongStoreOrSecretCallsNoSaleLost(boolean isTheSecret) {
     PastSite site = cold(19);
-    forgetTheLog(site);
+    site.forgetTheLog();
     Machine owner = site.owner();
     site.sale.store.hiddenFrom = owner.name;
     site.sale.store.showsNames = isTheSecret;
@@ -409,7 +400,7 @@ class ColdStoreTest {
   @Test
   void aSaleIsGivenUpOnlyOnceEveryoneHasSaidThatItIsLost() {
     PastSite site = cold(10);
-    forgetTheLog(site);
+    site.forgetTheLog();
     assertThat(findLost(site, true).getRemarksList()).isEmpty();
     site.sale.store.objects.remove(shelved(site, "/past/").keySet().iterator().next());
     site.sale.await(() -> site.machines.stream().allMatch(it -> lacksPacks(site, it)));

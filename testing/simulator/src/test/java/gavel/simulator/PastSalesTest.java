@@ -95,8 +95,7 @@ class PastSalesTest {
   @Test
   void aRestoreTakesBidsFirstAndSaysThatThePastIsOnItsWay() throws IOException {
     PastSite site = new PastSite(3, 3).retired();
-    site.renew();
-    site.sale.awaitArchived();
+    site.forgetTheLog();
     Set<String> parts = packParts(site.sale.store);
     site.sale.store.damaged.addAll(parts);
     assertThatThrownBy(() -> ArchiveAudit.of(site.sale.store)).hasMessageContaining("past sales");
@@ -120,6 +119,7 @@ class PastSalesTest {
     site.world.run(3000);
     site.sale.store.damaged.addAll(parts);
     site.sale.awaitArchived();
+    assertThat(ArchiveAudit.of(site.sale.store).otherFolders).isEmpty();
     site.sale.loseEverythingAndRestore();
     site.sale.await(() -> site.cluster.unrest() == null);
     site.requireSameHistory();

@@ -17,6 +17,7 @@ import gavel.protocol.directory.ReplicaStatus;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -123,6 +124,15 @@ final class PastSite {
     var renew = Ask.newBuilder().setRenewArchive(Ask.Empty.getDefaultInstance());
     sale.operator.ask(machines.getFirst().name, renew, _ -> {});
     world.run(3000);
+  }
+
+  /** What is left of the archive begins after the sale retired, so no replay can make its packs. */
+  void forgetTheLog() {
+    Set<String> names = sale.store.objects.keySet();
+    List<String> runs = names.stream().filter(name -> name.contains("/runs/")).toList();
+    renew();
+    sale.awaitArchived();
+    runs.forEach(names::remove);
   }
 
   Answer giveBookings() {
