@@ -266,17 +266,17 @@ class OperatingTest {
     cluster.add(2);
     cluster.run(5000);
     ToyNode old = cluster.node("n0003");
-    old.up = false;
+    old.setRunning(false);
     ToyNode replacement = twinOf(cluster, "n0003", "elsewhere:1");
     replacement.held.addAll(old.held);
     replacement.start();
     cluster.run(10_000);
 
-    replacement.up = false;
+    replacement.setRunning(false);
     cluster.run(3000);
-    old.up = true;
+    old.setRunning(true);
     cluster.runUntil(5000, () -> "n0003:1".equals(cluster.node(0).agent.addressOf("n0003")));
-    replacement.up = true;
+    replacement.setRunning(true);
     assertThatThrownBy(() -> cluster.run(10_000))
         .hasMessage("n0003 is already running at elsewhere:1");
   }
@@ -287,14 +287,12 @@ class OperatingTest {
     cluster.add(2);
     cluster.run(60_000);
     ToyNode old = cluster.node("n0003");
-    old.up = false;
-    old.isHeard = false;
+    old.setRunning(false);
     twinOf(cluster, "n0003", "elsewhere:1").start();
     cluster.run(10_000);
     assertThat(cluster.node(0).agent.addressOf("n0003")).isEqualTo("elsewhere:1");
 
-    old.up = true;
-    old.isHeard = true;
+    old.setRunning(true);
     assertThatThrownBy(() -> cluster.run(10_000)).hasMessage("n0003 is already running at n0003:1");
   }
 

@@ -35,7 +35,7 @@ final class ToyNode implements Host {
   final NavigableSet<Integer> held = new TreeSet<>();
   Agent agent;
   boolean up;
-  boolean isHeard = true;
+  private boolean isHeard = true;
   boolean takesOver = true;
 
   /** It answers pulls from a copy that gets nothing more, as if its disk hung. */
@@ -109,6 +109,12 @@ final class ToyNode implements Host {
       agent.setFormat(cluster.format);
     }
     agent.start();
+  }
+
+  /** A process that is held still neither hears nor speaks. */
+  void setRunning(boolean running) {
+    up = running;
+    isHeard = running;
   }
 
   Loop loop() {

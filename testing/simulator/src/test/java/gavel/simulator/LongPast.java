@@ -17,6 +17,7 @@ import gavel.protocol.directory.Ask;
 import gavel.protocol.directory.Reconcile;
 import gavel.protocol.house.HouseChange;
 import gavel.routing.Outcome;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BooleanSupplier;
@@ -35,6 +36,9 @@ final class LongPast {
 
   /** The most that a ledger has held since {@link #limitDisks}. */
   long mostBytes;
+
+  /** Machines on whose disks other programs have left no room. */
+  final List<Machine> filledByOthers = new ArrayList<>();
 
   LongPast(int seed, int count, boolean cold, long retireAfterMillis) {
     site =
@@ -117,7 +121,8 @@ final class LongPast {
     for (Machine machine : machines) {
       long used = bytesOn(machine);
       mostBytes = Math.max(mostBytes, used);
-      machine.disk.space = new Space(Math.max(0, diskBytes - used), diskBytes);
+      long free = filledByOthers.contains(machine) ? 0 : Math.max(0, diskBytes - used);
+      machine.disk.space = new Space(free, diskBytes);
     }
   }
 

@@ -55,6 +55,16 @@ class RevivalBudgetTest {
   }
 
   @Test
+  void oneFullDiskStopsNoChangeToThePast() {
+    past.filledByOthers.add(past.machines.getLast());
+    past.world.run(2000);
+    past.adjust(past.sales.getLast(), "3");
+    past.eraseDealer();
+    past.awaitErasure();
+    assertThat(past.sales).allSatisfy(sale -> assertThat(past.dealersName(sale)).isEmpty());
+  }
+
+  @Test
   void aBookedAdjustmentRevivesNothing() {
     List<Long> made = lastPacks();
     past.sales.forEach(past::giveBookings);

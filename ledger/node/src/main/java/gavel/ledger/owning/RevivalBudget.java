@@ -123,7 +123,9 @@ final class RevivalBudget {
     var share = new Share(auction.houseOf(sale), asker);
     long size = (long) past.packsOf(ownUnit(sale)).size() * Retirer.Settings.PACK_BYTES;
     List<RevivalRoom> rooms = rooms();
-    long room = rooms.stream().mapToLong(RevivalRoom::getBytes).min().orElseThrow();
+    // Room on most disks is enough for one sale, since a single full one must stop nothing.
+    long room =
+        rooms.stream().mapToLong(RevivalRoom::getBytes).sorted().toArray()[(rooms.size() - 1) / 2];
     long budget =
         rooms.stream().mapToLong(it -> it.getBytes() / it.getShards()).min().orElseThrow();
     long held = bytesByShare.getOrDefault(share, 0L);
