@@ -40,6 +40,10 @@ commit, `1a6cd07`, so their hashes here only tell them apart.
 - [Finished sales leave the path of running ones](past-sales.md)
 - [The cold store, and deleting](cold-store.md)
 - [A replica that knows no auctions](node-packages.md)
+- [What a replica awaits](what-a-replica-awaits.md)
+- [A recovery asks what it vouches for](asking-the-shards.md)
+- [Reading the past, and proving it safe](reading-the-past.md)
+- [A budget for revived sales](revival-budget.md)
 
 ## The rules
 
@@ -94,6 +98,11 @@ commit, `1a6cd07`, so their hashes here only tell them apart.
 - [Either/or and "plus one" bids](either-or.md)
 - [A real catalogue](catalogue.md)
 - [Photographs](photographs.md)
+- [One outage, which lasts until bidders can bid again](one-outage.md)
+- [A bidder's standing](a-bidders-standing.md)
+- [One gate for every kind of file](one-gate-for-files.md)
+- [What a file leaves unsaid belongs to the goods](other-goods.md)
+- [A sale is made only where its house's changes are](new-sales-await-their-house.md)
 
 ## Gateways and pages
 
@@ -139,6 +148,10 @@ commit, `1a6cd07`, so their hashes here only tell them apart.
 - [The time that pages count down by](countdown-clock.md)
 - [Binding a clerk's command at its first key](bound-at-the-first-key.md)
 - [Seams in the gateway](gateway-seams.md)
+- [One reservation for each call](call-reservations.md)
+- [Acting on what was seen, and leaving nothing behind](acting-on-what-was-seen.md)
+- [With no directory, a gateway asks the sale's owner who is revoked](revocations-from-the-owner.md)
+- [Time for a bid whose token could not be judged](bids-that-await-a-verdict.md)
 
 ## Running a cluster
 

@@ -19,6 +19,7 @@ import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
@@ -127,6 +128,14 @@ class NoticesTest implements Api, Courier {
   private int carryOne() throws InterruptedException {
     dispatcher.carryOne(this);
     return sent.size();
+  }
+
+  /** The event has the end from before the pause, however much time the stopped clock shows. */
+  @Test
+  @Tag("known-limit")
+  void whoeverWatchesLateInAPauseGetsNoReminder() throws Exception {
+    happen(event("watched", "'bidder':'ben','ends_at':'" + now.plusSeconds(60) + "'"));
+    assertThat(waiting()).isEmpty();
   }
 
   @Test

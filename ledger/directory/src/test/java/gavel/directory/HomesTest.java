@@ -22,6 +22,7 @@ import gavel.protocol.wire.Located;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 class HomesTest {
@@ -248,6 +249,15 @@ class HomesTest {
     cluster.node(2).kill();
     cluster.run(300_000);
     assertThat(regionsOf(place("vey", "later"))).containsExactly("lon", "lon", "nyc");
+  }
+
+  /** No shard here ever makes the sale. */
+  @Test
+  @Tag("known-limit")
+  void anIdThatWasOnlyPlacedStillBindsItsHousesHome() {
+    start(3, 6, TWO_CELLS);
+    place("vey", "never-made", "hkg");
+    assertThat(setHome("vey", "lon").getDetail()).isEqualTo("placed_elsewhere");
   }
 
   @Test
