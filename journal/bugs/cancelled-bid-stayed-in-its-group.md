@@ -6,7 +6,7 @@
 
 **Cause.** Only ending a whole group took a lot out of it.
 
-**Fix.** Cancelling a client's only bid on a lot takes the lot out, and a group that this empties ends.
+**Fix.** When staff cancel a client's only bid on a lot, that takes the lot out, and a group that this empties ends. At first [her own cancellation did too](lowered-either-or-bid-bought-both.md).
 
 **Cost.** A bid that is cancelled to enter a lower one must name its group again.
 

@@ -144,7 +144,7 @@ public final class Bidding {
       }
       eligibility.cutMaximum(sale, lot);
     }
-    return carry(sale, lot, bidder, bid);
+    return carry(sale, lot, bidder, bid, false);
   }
 
   /** Why a bid would be refused now, or null. It changes nothing. */
@@ -201,13 +201,15 @@ public final class Bidding {
   /**
    * Places a bid again on the re-offer of its lot, unless it returns why not. The bid was once at
    * or over the ask, and on the ladder, so only a higher opening price can make it too low.
+   *
+   * @param rests whether limits and either/or groups are left for the lot's opening to check
    */
   Refusal.@Nullable Builder carry(
-      Sale sale, Lot lot, @Nullable Bidder bidder, Event.Builder event) {
+      Sale sale, Lot lot, @Nullable Bidder bidder, Event.Builder event, boolean rests) {
     long left = event.getAmount();
     long held = leads(bidder, lot) ? lot.state.getMaximum() : 0;
     long affordable =
-        bidder != null && event.getKind() == BidKind.MAX
+        bidder != null && event.getKind() == BidKind.MAX && !rests
             ? Eligibility.affordable(sale, lot, bidder, left)
             : left;
     if (affordable < left) {
@@ -218,10 +220,10 @@ public final class Bidding {
     }
     long more = event.getAmount() - held;
     var refusal = bidder == null ? null : eligibility.check(sale, lot, bidder, more);
-    if (refusal == null && bidder != null) {
+    if (refusal == null && bidder != null && !rests) {
       refusal = eitherOrs.check(sale, lot, bidder);
     }
-    if (refusal != null) {
+    if (refusal != null && !(rests && refusal.getCode().equals(Code.OVER_LIMIT.word()))) {
       return refusal;
     }
     if (more < 0) {
@@ -318,7 +320,12 @@ public final class Bidding {
   void meetReserve(Sale sale, Lot lot) {
     long checked = lot.state.getLimitChecked();
     if (lot.maximumCoversUnmetReserve()) {
-      eligibility.cutMaximum(sale, lot);
+      // A lead that rests is checked when its lot opens, and its bidder may have more room by then.
+      if (lot.state.getLeadRests()) {
+        eligibility.recordNoCut(sale, lot);
+      } else {
+        eligibility.cutMaximum(sale, lot);
+      }
       lot.meetReserve();
     } else if (!lot.reserveMet()) {
       eligibility.recordNoCut(sale, lot);

@@ -38,15 +38,25 @@ public final class Cancellations {
     CancelBid cancel = command.getCancelClientBid();
     Bidder client = registry.find(sale, cancel.getBidder(), cancel.getPaddle());
     var event = History.byStaff(Event.Type.BID_CANCELLED, command).setCode("struck");
-    return client == null ? Code.noSuchBidder() : cancel(sale, lot, client, cancel, event);
+    if (client == null) {
+      return Code.noSuchBidder();
+    }
+    Result result = cancel(sale, lot, client, cancel, event);
+    // Only staff can put a lot back in a group, so a client who cancels to leave less stays bound.
+    if (result.hasCancelled()
+        && workingSet.shard.features().keepsStandings()
+        && client.state.getEitherOrsCount() > 0
+        && book.own(sale, lot, client).getAmount() == 0) {
+      new EitherOrs(workingSet).leave(sale, lot, client);
+    }
+    return result;
   }
 
   private Result cancel(Sale sale, Lot lot, Bidder bidder, CancelBid cancel, Event.Builder event) {
     OwnBid own = book.own(sale, lot, bidder);
-    boolean keepsStandings = workingSet.shard.features().keepsStandings();
     // A bid that a closed lot still holds could yet be carried to a second offer.
     boolean stands =
-        keepsStandings
+        workingSet.shard.features().keepsStandings()
             && own.getHeld() != 0
             && lot.isClosed()
             && lot.state.getReofferedAs().isEmpty();
@@ -66,9 +76,6 @@ public final class Cancellations {
       return Code.NO_SEALED_BID.result("the bidder's sealed bid is " + sale.money(own.getHeld()));
     }
     var gone = book.cancel(sale, lot, bidder, event);
-    if (keepsStandings && own.getAmount() == 0 && bidder.state.getEitherOrsCount() > 0) {
-      new EitherOrs(workingSet).leave(sale, lot, bidder);
-    }
     // An event's number would tell a bidder how many came before it.
     return Result.newBuilder().setCancelled(gone.toBuilder().clearSequence()).build();
   }

@@ -220,7 +220,7 @@ final class Replay {
       bidding.repeat(sale, lot, bidder, placed, carrying.keepsHammer() ? old.state.getPrice() : 0);
     } else {
       soften(lot, placed);
-      refusal = bidding.carry(sale, lot, bidder, placed);
+      refusal = bidding.carry(sale, lot, bidder, placed, rests(lot));
     }
     progress.setLastWasDropped(refusal != null && progress.getReplaysTheRoom());
     if (refusal == null) {
@@ -234,6 +234,11 @@ final class Replay {
     } else {
       list(lot, bid.setBidder(placed.getBidder()), refusal.getCode());
     }
+  }
+
+  /** Whether a lead that rested goes on resting. A lot that closed unopened is offered anew. */
+  private boolean rests(Lot lot) {
+    return old.state.getLeadRests() && old.is(LotStatus.VOID) && lot.isSealed(sale);
   }
 
   /** The wrong bidder's limit may have kept either side of a tie from its extra increment. */

@@ -39,7 +39,8 @@ final class RestingLeads {
     leader.commit(sale, lot.whole(maximum) - lot.committedBy(maximum));
     leader.noteLessRoom(workingSet.shard);
     lot.state.clearLeadRests();
-    return Eligibility.room(sale, lot, leader, maximum) >= lot.state.getPrice()
+    return new Eligibility(workingSet).check(sale, lot, leader, lot.state.getPrice() - maximum)
+            == null
         && new EitherOrs(workingSet).check(sale, lot, leader) == null;
   }
 

@@ -100,7 +100,7 @@ final class Unsealing {
 
   private void play(Lot lot, Bidder bidder, Event held) {
     var bid = SealedBook.toPlay(held);
-    var refusal = bidding.carry(sale, lot, bidder, bid);
+    var refusal = bidding.carry(sale, lot, bidder, bid, false);
     if (refusal != null) {
       drop(lot, bidder, held, refusal.getCode());
       return;

@@ -18,6 +18,7 @@ import gavel.protocol.auction.BidKind;
 import gavel.protocol.auction.BidSource;
 import gavel.protocol.auction.BidderSpec;
 import gavel.protocol.auction.BookLine;
+import gavel.protocol.auction.CancelBid;
 import gavel.protocol.auction.ClientBid;
 import gavel.protocol.auction.ClientBids;
 import gavel.protocol.auction.Event;
@@ -25,8 +26,10 @@ import gavel.protocol.auction.LotSpec;
 import gavel.protocol.auction.LotStatus;
 import gavel.protocol.auction.LotView;
 import gavel.protocol.auction.LowerMaximum;
+import gavel.protocol.auction.LowerReserve;
 import gavel.protocol.auction.PlatformResults;
 import gavel.protocol.auction.Query;
+import gavel.protocol.auction.RegistrationStatus;
 import gavel.protocol.auction.Reoffer;
 import gavel.protocol.auction.Result;
 import gavel.protocol.auction.Rostrum;
@@ -123,6 +126,114 @@ class StandingsTest {
                 .getRegistration()
                 .getCommitted())
         .isEqualTo(pounds(100));
+  }
+
+  @Test
+  void theUnderbidderBuysALotThatWasPutBackIfItsLeaderHasBeenDeclined() {
+    open(live().setSealedBook(true));
+    room.max("ada", "1", 300);
+    room.max("ben", "1", 200);
+    act("1", Action.OPEN, Action.UNSPECIFIED);
+    accepted(room.put(bidder("ada").setStatus(RegistrationStatus.DECLINED)));
+    assertThat(act("1", Action.OPEN).getLot().getView().getLot()).isEqualTo("1-R");
+    assertLeads("1-R", "ben", 100);
+  }
+
+  /**
+   * Ada's limit is 400. Her 400 rests on lot 2, under its reserve, and she leads lot 1 with 300.
+   */
+  private void restWhileLeadingAnother() {
+    room.open(
+        live().setSealedBook(true),
+        Saleroom.lot("1").clearEndsAt(),
+        Saleroom.lot("2").clearEndsAt().setReserve(pounds(500)));
+    accepted(room.put(bidder("ada").setLimit(pounds(400))));
+    room.max("ada", "2", 400);
+    room.max("cy", "2", 150);
+    room.max("ada", "1", 300);
+    act("2", Action.OPEN, Action.UNSPECIFIED);
+    act("1", Action.OPEN);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aRestingMaximumMeetsALoweredReserveAndIsCheckedAtTheOpening(boolean losesTheOther) {
+    restWhileLeadingAnother();
+    var lower = LowerReserve.newBuilder().setLot("2").setReserve(pounds(200));
+    accepted(room.send(room.staff().setLowerReserve(lower)));
+    accepted(room.max("ben", "1", losesTheOther ? 400 : 280));
+    act("1", Action.HAMMER);
+    act("2", Action.OPEN);
+    if (losesTheOther) {
+      assertLeads("2", "ada", 200);
+    } else {
+      assertLeads("2-R", "cy", 110);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aRestingMaximumIsCarriedWholeAndIsCheckedAtTheOpening(boolean losesTheOther) {
+    restWhileLeadingAnother();
+    accepted(reoffer(carry("2")));
+    accepted(room.max("ben", "1", losesTheOther ? 400 : 280));
+    act("1", Action.HAMMER);
+    act("2-R", Action.OPEN);
+    if (losesTheOther) {
+      assertLeads("2-R", "ada", 160);
+    } else {
+      assertLeads("2-R-R", "cy", 110);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aCancelledBidLeavesItsGroupOnlyIfStaffCancelIt(boolean byStaff) {
+    open(live().setSealedBook(true));
+    List.of("1", "2").forEach(lot -> enter(maximum("ada", lot, 300).setEitherOr("chairs")));
+    var cancel = CancelBid.newBuilder().setLot("2").setAmount(pounds(300));
+    accepted(
+        room.send(
+            byStaff
+                ? room.staff().setCancelClientBid(cancel.setBidder("ada"))
+                : room.bidder("ada").setCancelBid(cancel)));
+    accepted(room.max("ada", "2", 200));
+    act("1", Action.OPEN, Action.HAMMER);
+    act("2", Action.OPEN);
+    assertThat(room.view("2").getLeader()).isEqualTo(byStaff ? "ada" : "");
+  }
+
+  /** An open bug: an upgrade visits no lots, so this lead is still among what Ada has committed. */
+  @Test
+  @Tag("known-limit")
+  void aLeadThatWasPutBackInFormat6StillUsesItsBiddersLimit() {
+    room = Saleroom.inFormat(6);
+    open(live().setSealedBook(true));
+    accepted(room.put(bidder("ada").setLimit(pounds(300))));
+    List.of("1", "2").forEach(lot -> accepted(room.max("ada", lot, 300)));
+    act("2", Action.OPEN, Action.UNSPECIFIED);
+    room.upgrade();
+    act("1", Action.OPEN);
+    assertThat(room.view("1").getLeader()).isEmpty();
+  }
+
+  /** An open bug: format 6 did not record which class a close had charged. */
+  @Test
+  @Tag("known-limit")
+  void anAdjustmentStillForgetsAClassThatWasGivenBetweenABidAndItsCloseInFormat6() {
+    room = Saleroom.inFormat(6);
+    var terms = live().setTaxBps(2_000);
+    terms.addPremiumBuilder().setBps(2_000);
+    terms.addBuyerClassesBuilder().setCode("export").addExemptFrom("tax");
+    open(terms);
+    room.max("ada", "1", 300);
+    accepted(room.put(bidder("ada").setBuyerClass("export")));
+    act("1", Action.OPEN, Action.HAMMER, Action.CONFIRM);
+    assertThat(room.settlement("1").getAmounts().getTax()).isZero();
+    accepted(room.upgrade().put(bidder("ada").setBuyerClass("")));
+    accepted(
+        room.send(room.staff().setAdjust(Adjust.newBuilder().setLot("1").setHammer(pounds(90)))));
+    assertThat(room.settlement("1").getAmounts().getTax()).isPositive();
   }
 
   /** A premium, a platform, and a fee of 5 for bids from this source. */

@@ -162,10 +162,11 @@ final class BidDraws {
         CancelBid.newBuilder()
             .setLot(lot.id)
             .setAmount(held == null || draws.chance(5) ? 100 : held.amount);
-    String outcome = sale.book.cancel(lot, bidder, cancel.getAmount());
+    boolean own = draws.chance(2) && !Twin.isPlatforms(bidder);
+    String outcome = sale.book.cancel(lot, bidder, cancel.getAmount(), !own);
     evening.expect(
         sale,
-        draws.chance(2) && !Twin.isPlatforms(bidder)
+        own
             ? evening.room.bidder(bidder).setCancelBid(cancel)
             : draws.staff().setCancelClientBid(cancel.setBidder(bidder)),
         outcome);

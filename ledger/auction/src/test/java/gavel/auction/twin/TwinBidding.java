@@ -128,10 +128,16 @@ final class TwinBidding {
 
   /** Places a bid that was made earlier, if it is still allowed, and returns whether it was. */
   boolean placeAgain(TwinLot lot, TwinBid bid) {
-    bid.amount = affordable(lot, bid);
+    return placeAgain(lot, bid, false);
+  }
+
+  /** The bids of a lot whose lead rests meet no limit or group until it opens. */
+  boolean placeAgain(TwinLot lot, TwinBid bid, boolean rests) {
+    bid.amount = rests ? bid.amount : affordable(lot, bid);
+    String objection = sale.objection(lot, bid.bidder, bid.amount);
     boolean allowed =
-        sale.objection(lot, bid.bidder, bid.amount).isEmpty()
-            && !sale.hasEnough(lot, bid.bidder)
+        (objection.isEmpty() || (rests && objection.equals("over_limit")))
+            && (rests || !sale.hasEnough(lot, bid.bidder))
             && !(lot.isLedBy(bid.bidder) && bid.amount < lot.maximum)
             && (lot.price > 0 || bid.amount >= sale.ask(lot));
     if (allowed) {

@@ -47,7 +47,7 @@ final class TwinBook {
     return "";
   }
 
-  String cancel(TwinLot lot, String bidder, long amount) {
+  String cancel(TwinLot lot, String bidder, long amount, boolean byStaff) {
     TwinBid bid = lot.held.get(bidder);
     if (sale.clock.isOver(lot) && (bid == null || !lot.isClosed() || !lot.reofferedAs.isEmpty())) {
       return "closed";
@@ -56,7 +56,7 @@ final class TwinBook {
       return "no_sealed_bid";
     }
     lot.held.remove(bidder);
-    if (lot.placed.stream().noneMatch(it -> it.bidder.equals(bidder))) {
+    if (byStaff && lot.placed.stream().noneMatch(it -> it.bidder.equals(bidder))) {
       sale.person(bidder).groups.values().forEach(group -> group.remove(lot.goods));
       sale.person(bidder).groups.values().removeIf(List::isEmpty);
     }

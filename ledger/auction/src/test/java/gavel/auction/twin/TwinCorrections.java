@@ -40,7 +40,7 @@ final class TwinCorrections {
     }
     boolean met = lot.price >= lot.reserve;
     lot.reserve = reserve;
-    if (lot.price < reserve && reserve <= lot.maximum) {
+    if (lot.price < reserve && reserve <= lot.maximum && !sale.isSealed(lot)) {
       sale.bidding.cutLeader(lot);
     }
     TwinBidding.meetReserve(lot);
@@ -104,6 +104,7 @@ final class TwinCorrections {
     if (parted || !mayReoffer(old)) {
       return false;
     }
+    boolean rests = sale.isSealed(old) && !old.leader.isEmpty();
     TwinLot lot = reoffer(old, true);
     boolean pastASlip = false;
     boolean lastDropped = false;
@@ -128,7 +129,7 @@ final class TwinCorrections {
                 : bid.amount;
         bid.uncut = bid.exact ? bid.amount : bid.uncut;
       }
-      lastDropped = !sale.bidding.placeAgain(lot, bid);
+      lastDropped = !sale.bidding.placeAgain(lot, bid, rests);
     }
     carrySteps(old, lot, old.placed.size());
     carryBook(old, lot);

@@ -87,7 +87,8 @@ final class TwinRostrum {
     boolean mayNotBuy =
         sale.isSealed(lot)
             && !lot.leader.isEmpty()
-            && (sale.hasEnough(lot, lot.leader) || sale.room(lot, lot.leader) < lot.price);
+            && (sale.hasEnough(lot, lot.leader)
+                || !sale.objection(lot, lot.leader, lot.price).isEmpty());
     current = lot;
     move(lot, LotStatus.OPEN);
     if (mayNotBuy) {
