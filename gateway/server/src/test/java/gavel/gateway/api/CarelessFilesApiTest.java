@@ -56,6 +56,14 @@ class CarelessFilesApiTest extends PlatformSaleFixture {
   }
 
   @Test
+  void aBuyerWhoIsRespeltWithinOneFileIsOne() {
+    sellToPlatform("1", 5001);
+    sellToPlatform("2", 5001);
+    file(RESULTS, BUYERS + "1,200,00882,Eve,\n2,200,882,Eve,\n").is(200, "accepted=2");
+    read("/invoices").is(200, "invoices/0/buyer/name=Eve", "invoices/1=");
+  }
+
+  @Test
   void oldResultsDoNotTakeALotThatWasSoldAgain() {
     sellToPlatform("1", 5017);
     file(RESULTS, BUYERS + "1,200,882,,\n").is(200, "accepted=1");

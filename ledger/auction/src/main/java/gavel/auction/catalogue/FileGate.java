@@ -104,7 +104,7 @@ public final class FileGate {
   public @Nullable Bidder respelt(String prefix, String id) {
     String twin =
         gates && !workingSet.bidder(sale, prefix + id).isRegistered()
-            ? respellings.twinOfBidder(sale, prefix, id)
+            ? respellings.twinOfBuyer(sale, prefix, id)
             : null;
     return twin == null ? null : workingSet.bidder(sale, twin);
   }

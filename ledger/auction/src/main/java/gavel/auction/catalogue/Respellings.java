@@ -8,6 +8,7 @@ import static gavel.auction.state.Spellings.unguarded;
 import static gavel.auction.state.Spellings.unpadded;
 
 import com.google.protobuf.ByteString;
+import gavel.auction.state.Bidder;
 import gavel.auction.state.Keys;
 import gavel.auction.state.Problems;
 import gavel.auction.state.Records;
@@ -24,6 +25,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -226,15 +228,22 @@ public final class Respellings {
 
   /** Another registered bidder, whose id a spreadsheet would make the same number of. */
   private @Nullable String twinOfBidder(Sale sale, String id) {
-    return twinOfBidder(sale, "", id);
+    return twinOfBidder("", id, other -> registered(sale, other) != null);
   }
 
-  /** The same among the bidders whose ids begin alike, as a platform's do. */
-  @Nullable String twinOfBidder(Sale sale, String prefix, String id) {
+  /** The same among a platform's buyers, whom an earlier row of this entry may have registered. */
+  @Nullable String twinOfBuyer(Sale sale, String prefix, String id) {
+    return twinOfBidder(
+        prefix,
+        id,
+        other -> workingSet.peekBidder(sale, other) instanceof Bidder it && it.isRegistered());
+  }
+
+  private @Nullable String twinOfBidder(String prefix, String id, Predicate<String> isRegistered) {
     return bidderSpellings(id).stream()
         .filter(other -> !other.equals(id))
         .map(other -> prefix + other)
-        .filter(other -> registered(sale, other) != null)
+        .filter(isRegistered)
         .findFirst()
         .orElse(null);
   }
