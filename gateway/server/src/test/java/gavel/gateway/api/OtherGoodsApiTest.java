@@ -1,7 +1,10 @@
 package gavel.gateway.api;
 
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -75,6 +78,56 @@ class OtherGoodsApiTest extends PlatformSaleFixture {
     write("/lots/1/edit", "{'reserve':90000}").is(200);
     file(CATALOGUE, chairs.formatted(2, 1)).is(422, "errors/0/cell=B3");
     file(CATALOGUE, chairs.formatted(1, 2).replace("Oak", "Elm")).is(200, "updated=1");
+  }
+
+  @Test
+  void orByTheirAttributesAndStockNumbers() {
+    String pictures = HEADER + ",Artist,SKU\n%s,Untitled,100,Miro,S1\n%s,Untitled,100,Smith,S2";
+    file(CATALOGUE, pictures.formatted(4, 5)).is(200);
+    write("/lots/4/edit", "{'reserve':90000}").is(200);
+    file(CATALOGUE, pictures.formatted(5, 4)).is(422, "errors/0/cell=B3");
+    file(CATALOGUE, pictures.formatted(4, 5).replace("Miro", "Smith")).is(200, "updated=1");
+    read("/lots/4/entry").is(200, "reserve=90000");
+  }
+
+  /** A file of 300 lots, whose first and last have these descriptions, and are rings. */
+  private static String rings(String between, String first, String last) {
+    return IntStream.range(12, 310)
+        .mapToObj(n -> n + "," + between + ",100,Item " + n)
+        .collect(
+            joining(
+                "\n",
+                HEADER + ",Description\n11,Ring,100," + first + "\n",
+                "\n310,Ring,100," + last));
+  }
+
+  @Test
+  void goodsOfOneTitleDoNotChangePlacesUnseenInALongFile() {
+    file(CATALOGUE, rings("Ring", "Gold", "Tin")).is(200);
+    write("/lots/11/edit", "{'reserve':90000}").is(200);
+    file(CATALOGUE, rings("Ring", "Tin", "Gold")).is(422, "needs_same_goods=true");
+    file(CATALOGUE, rings("Ring", "Gold and boxed", "Tin")).is(200, "updated=1");
+  }
+
+  /** An open bug: a title is known to be shared only among the rows of one step. */
+  @Test
+  @Tag("known-limit")
+  void theOnlyTwoLotsOfATitleStillChangePlacesUnseenIfTheyAreFarApart() {
+    file(CATALOGUE, rings("Jug", "Gold", "Tin")).is(200);
+    write("/lots/11/edit", "{'reserve':90000}").is(200);
+    file(CATALOGUE, rings("Jug", "Tin", "Gold")).is(200);
+    read("/lots/11/entry").is(200, "description=Tin", "reserve=90000");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"Chair in elm", "Oak chair"})
+  void anOldCellThatIsPassedOverMovesNothing(String corrected) {
+    file(CATALOGUE, HEADER + ",Reserve\n4,Chair,100,900\n5,Chair,100,500").is(200);
+    write("/lots/5/edit", "{'title':'Oak chair'}").is(200);
+    String next = HEADER + "\n4," + corrected + ",100\n5,Chair,100";
+    file(CATALOGUE + "?dry_run=true", next).is(200);
+    file(CATALOGUE + "?edits=replace", next).is(200, "updated=1", "kept_edits=1");
+    read("/lots/4/entry").is(200, "reserve=90000");
   }
 
   @Test

@@ -59,7 +59,7 @@ final class CatalogueFiles {
     LotCells cells =
         workingSet.shard.features().weighsCells() && SizeLimits.isId(id)
             ? new LotCells(
-                workingSet, sale, ruling.columns(), part.getLotsList(), id, row, problems)
+                workingSet, sale, ruling.columns(), part.getLotsList(), given, id, row, problems)
             : null;
     if (cells == null && !file.getAbsentList().contains(LotSpec.RESERVE_FIELD_NUMBER)) {
       spec.setReserve(new ReserveCells(workingSet).merge(sale, before, given.getReserve(), row));

@@ -54,6 +54,9 @@ final class LotCells {
   /** The rows that came in the same step. */
   private final List<LotSpec> nearby;
 
+  /** This row, before it was merged with the lot. */
+  private final LotSpec asSent;
+
   private final ImportRow.Builder row;
   private final Problems problems;
   private final Cells cells;
@@ -64,6 +67,7 @@ final class LotCells {
       Sale sale,
       CatalogueFile file,
       List<LotSpec> nearby,
+      LotSpec asSent,
       String id,
       ImportRow.Builder row,
       Problems problems) {
@@ -71,6 +75,7 @@ final class LotCells {
     this.sale = sale;
     this.file = file;
     this.nearby = nearby;
+    this.asSent = asSent;
     this.row = row;
     this.problems = problems;
     cells = new Cells(workingSet.records, Keys.lotCells(sale.id, id), file.getOnEdits());
@@ -194,6 +199,9 @@ final class LotCells {
       }
       long cell = Cells.mark(spec.getField(field));
       long has = Cells.mark(present.getField(field));
+      if (number == LotSpec.NOTICE_FIELD_NUMBER && workingSet.shard.features().gatesFiles()) {
+        PlaceholderNotices.rebase(cells, has);
+      }
       Verdict verdict = cells.weigh(number, cell, has);
       boolean contested =
           verdict == Verdict.AGREES ? cells.isEdited(number, has) : verdict != Verdict.APPLIES;
@@ -226,12 +234,13 @@ final class LotCells {
   private void weighNames(
       FieldDescriptor field, Lot lot, LotSpec before, LotSpec.Builder spec, boolean otherGoods) {
     boolean attributes = field.getNumber() == LotSpec.ATTRIBUTES_FIELD_NUMBER;
-    List<String> lines = attributes ? before.getAttributesList() : before.getMetadataList();
-    List<String> given =
-        List.copyOf(attributes ? spec.getAttributesList() : spec.getMetadataList());
+    List<String> lines = NamedCells.lines(before, field.getNumber());
+    List<String> given = NamedCells.lines(spec, field.getNumber());
     var named = new NamedCells(cells, field.getNumber());
     named.split(lines);
     named.split(given);
+    // Merging has put the row's lines in the lot's order.
+    named.split(NamedCells.lines(asSent, field.getNumber()));
     List<String> applied = new ArrayList<>();
     Set<Integer> seen = new HashSet<>();
     for (String name : LotDetails.columns(file, field.getNumber())) {
@@ -244,8 +253,8 @@ final class LotCells {
         continue;
       }
       boolean hides = attributes && !file.getAttributeNamesList().contains(name);
-      if (!hides && cells.last(field.getNumber()) != null) {
-        cells.assume(number, 0);
+      if (!hides) {
+        named.assumeAbsent(name);
       }
       Verdict verdict = cells.weigh(number, cell, has);
       String shown = has == 0 ? "blank" : '"' + Changes.excerpt(String.join(", ", values)) + '"';

@@ -2,12 +2,16 @@ package gavel.auction.catalogue;
 
 import gavel.protocol.NamedValue;
 import gavel.protocol.auction.LotSpec;
+import gavel.protocol.auction.LotSpecOrBuilder;
 import java.util.List;
 
 /** A lot's attributes, or its metadata, as {@link Cells}: one for each name. */
 final class NamedCells {
   /** No field's own number has this bit. */
   private static final int NAMED = 1 << 30;
+
+  /** No line has this name. Its cell shows that the list's base has been split. */
+  private static final String SPLIT = "";
 
   private final Cells cells;
   private final int field;
@@ -26,6 +30,13 @@ final class NamedCells {
     return NAMED | (int) (Cells.mark(field + " " + LotDetails.key(name)) >>> 34);
   }
 
+  static List<String> lines(LotSpecOrBuilder spec, int field) {
+    return List.copyOf(
+        field == LotSpec.ATTRIBUTES_FIELD_NUMBER
+            ? spec.getAttributesList()
+            : spec.getMetadataList());
+  }
+
   static List<String> values(List<String> lines, String name) {
     String key = LotDetails.key(name);
     return NamedValue.of(lines).stream()
@@ -36,8 +47,21 @@ final class NamedCells {
 
   /** A new lot keeps one base for all its lines. If these are they, each name gets its own. */
   void split(List<String> lines) {
-    if (Long.valueOf(Cells.mark(lines)).equals(cells.last(field))) {
+    if (!lines.isEmpty() && Long.valueOf(Cells.mark(lines)).equals(cells.last(field))) {
       NamedValue.of(lines).forEach(line -> assume(lines, line.name()));
+      cells.assume(number(SPLIT), 0);
+    }
+  }
+
+  /**
+   * Gives a base to a name that has none. The last file did not have it, unless the list was edited
+   * before format 7, and what that file had is no longer known.
+   */
+  void assumeAbsent(String name) {
+    Long list = cells.last(field);
+    if (list != null) {
+      boolean known = list == 0 || list == Cells.UNKNOWN || cells.last(number(SPLIT)) != null;
+      cells.assume(number(name), known ? 0 : Cells.UNKNOWN);
     }
   }
 

@@ -2,6 +2,7 @@ package gavel.auction.catalogue;
 
 import com.google.protobuf.Descriptors.FieldDescriptor;
 import gavel.auction.catalogue.Cells.Verdict;
+import gavel.auction.catalogue.Traits.Trait;
 import gavel.auction.state.Code;
 import gavel.auction.state.Lot;
 import gavel.auction.state.Problems;
@@ -16,6 +17,7 @@ import gavel.protocol.auction.PutLots;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -41,9 +43,6 @@ final class OtherGoods {
     }
   }
 
-  private static final FieldDescriptor TITLE = field(LotSpec.TITLE_FIELD_NUMBER);
-  private static final FieldDescriptor DESCRIPTION = field(LotSpec.DESCRIPTION_FIELD_NUMBER);
-
   private final WorkingSet workingSet;
   private final Sale sale;
   private final PutLots part;
@@ -56,7 +55,9 @@ final class OtherGoods {
   private @Nullable Set<String> ordered;
 
   /** Many lots may be alike, and each search reads the entries of all their rows. */
-  private final Map<List<String>, Boolean> elsewhere = new HashMap<>();
+  private final Map<Traits, Boolean> elsewhere = new HashMap<>();
+
+  private final Map<LotSpec, Traits> traitsOfRows = new IdentityHashMap<>();
 
   OtherGoods(WorkingSet workingSet, Sale sale, PutLots part) {
     this.workingSet = workingSet;
@@ -66,26 +67,41 @@ final class OtherGoods {
     replaces = file.getOnEdits() == OnEdits.REPLACE_EDITS;
   }
 
-  private static FieldDescriptor field(int number) {
-    return LotSpec.getDescriptor().findFieldByNumber(number);
-  }
-
   Ruling judge(@Nullable LotSpec before, LotSpec row) {
     var taken = new Ruling(file, null);
     if (before == null
         || !workingSet.shard.features().gatesFiles()
         || sale.state.getImportOrBuilder().getSameGoods()
-        || isAlike(row, before)) {
+        || (row.getTitle().equals(before.getTitle()) && !sharesTitle(before))) {
       return taken;
     }
+    Traits goods = Traits.of(file, before);
+    Set<Trait> differing = goods.notIn(traits(row));
     Lot lot = workingSet.lot(sale, before.getLot());
     // Such a lot takes no other goods at all.
-    if (lot.isClosed() || lot.hasBids() || lot.hasHeldBids() || !renames(lot, before, row)) {
+    if (differing.isEmpty() || lot.isClosed() || lot.hasBids() || lot.hasHeldBids()) {
       return taken;
     }
-    boolean moves = isElsewhere(before) || vacated().contains(row.getTitle());
-    if (!moves && corrects(before, row)) {
-      return taken;
+    boolean moves;
+    if (differing.contains(Trait.TITLE)) {
+      if (!applies(Trait.TITLE, before, row)) {
+        return taken;
+      }
+      moves = isElsewhere(goods.words()) || vacated().contains(row.getTitle());
+      if (!moves && corrects(before, row)) {
+        return taken;
+      }
+    } else {
+      differing.removeIf(trait -> !applies(trait, before, row));
+      boolean replaced = differing.stream().anyMatch(trait -> trait.isReplaced(before, row));
+      moves =
+          (differing.contains(Trait.DESCRIPTION) && isElsewhere(goods.words()))
+              || (replaced && isElsewhere(goods));
+      // Goods of one title may have moved to a row of another step.
+      boolean unseen = part.getLotsCount() < sale.state.getImportOrBuilder().getRows();
+      if (!moves && !(replaced && unseen)) {
+        return taken;
+      }
     }
     if (lot.state.getHasCalls()) {
       return refusal(before, "telephone calls", "cancel them first");
@@ -115,28 +131,20 @@ final class OtherGoods {
             .formatted(Changes.excerpt(before.getTitle()), left, remedy));
   }
 
-  private boolean hasDescriptions() {
-    return !file.getAbsentList().contains(DESCRIPTION.getNumber());
+  private boolean sharesTitle(LotSpec lot) {
+    return part.getLotsList().stream().filter(it -> it.getTitle().equals(lot.getTitle())).count()
+        > 1;
   }
 
-  private boolean isAlike(LotSpec row, LotSpec lot) {
-    return row.getTitle().equals(lot.getTitle())
-        && (!hasDescriptions() || row.getDescription().equals(lot.getDescription()));
+  private Traits traits(LotSpec row) {
+    return traitsOfRows.computeIfAbsent(row, _ -> Traits.of(file, row));
   }
 
-  /** Whether the lot would get a new title, or a new description where lots share a title. */
-  private boolean renames(Lot lot, LotSpec before, LotSpec row) {
-    boolean retitles = !row.getTitle().equals(before.getTitle());
-    if (!retitles && !isElsewhere(before)) {
-      return false;
-    }
-    FieldDescriptor field = retitles ? TITLE : DESCRIPTION;
+  /** Whether a cell that differs from its lot's may be taken. An old one is passed over. */
+  private boolean applies(Trait trait, LotSpec before, LotSpec row) {
+    Lot lot = workingSet.lot(sale, before.getLot());
     Verdict verdict =
-        LotCells.withAllBases(workingSet, sale, lot, before)
-            .weigh(
-                field.getNumber(),
-                Cells.mark(row.getField(field)),
-                Cells.mark(before.getField(field)));
+        trait.weigh(LotCells.withAllBases(workingSet, sale, lot, before), before, row);
     return verdict == Verdict.APPLIES
         || (verdict == Verdict.DOUBTFUL && file.getOnEdits() != OnEdits.KEEP_EDITS);
   }
@@ -149,27 +157,33 @@ final class OtherGoods {
             .contains(before.getTitle().toLowerCase(Locale.ROOT));
   }
 
-  /** Whether a row gives the lot's goods a number that they lack. */
-  private boolean isElsewhere(LotSpec before) {
+  /** Whether a row gives these goods a number that they lack. */
+  private boolean isElsewhere(Traits goods) {
     return elsewhere.computeIfAbsent(
-        List.of(before.getTitle(), hasDescriptions() ? before.getDescription() : ""),
-        _ -> searchElsewhere(before));
+        goods, _ -> part.getLotsList().stream().anyMatch(row -> brings(row, goods)));
   }
 
-  private boolean searchElsewhere(LotSpec before) {
-    return part.getLotsList().stream()
-        .filter(other -> isAlike(other, before))
-        .map(other -> CatalogueEdits.lastGiven(workingSet, sale, other.getLot()))
-        .anyMatch(there -> there == null || !isAlike(there, before));
+  private boolean brings(LotSpec row, Traits goods) {
+    if (!goods.areIn(traits(row))) {
+      return false;
+    }
+    LotSpec there = CatalogueEdits.lastGiven(workingSet, sale, row.getLot());
+    if (there == null) {
+      return true;
+    }
+    Set<Trait> lacking = goods.notIn(Traits.of(file, there));
+    return !lacking.isEmpty() && lacking.stream().allMatch(trait -> applies(trait, there, row));
   }
 
   private Set<String> vacated() {
     if (vacated == null) {
       vacated = new HashSet<>();
       for (LotSpec row : part.getLotsList()) {
-        Lot lot = workingSet.findLot(sale, row.getLot());
-        if (lot != null && !lot.state.getTitle().equals(row.getTitle())) {
-          vacated.add(lot.state.getTitle());
+        LotSpec there = CatalogueEdits.lastGiven(workingSet, sale, row.getLot());
+        if (there != null
+            && !there.getTitle().equals(row.getTitle())
+            && applies(Trait.TITLE, there, row)) {
+          vacated.add(there.getTitle());
         }
       }
     }

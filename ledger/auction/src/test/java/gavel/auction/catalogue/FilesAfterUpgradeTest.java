@@ -22,6 +22,7 @@ import gavel.protocol.auction.LotSpec;
 import gavel.protocol.auction.OnEdits;
 import gavel.protocol.auction.OwnerCommand;
 import gavel.protocol.auction.PutBidders;
+import gavel.protocol.auction.Query;
 import gavel.protocol.auction.Refusal;
 import gavel.protocol.auction.RegistrationStatus;
 import gavel.protocol.auction.Result;
@@ -31,9 +32,10 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Files that format 4 took are imported again in format 5. */
+/** Files that an older format took are imported again. */
 class FilesAfterUpgradeTest {
   private final Saleroom room = Saleroom.inFormat(4).open(terms(), lot("1"));
 
@@ -353,5 +355,40 @@ class FilesAfterUpgradeTest {
     var keep = PutBidders.newBuilder().setFromFile(true).setOnEdits(OnEdits.KEEP_EDITS);
     accepted(inSteps(room.staff().setPutBidders(keep.addBidders(ada("ada")))));
     assertThat(bidders(ada("ada")).getImported().getKeptEdits()).isOne();
+  }
+
+  private LotSpec entry(String lot) {
+    return room.ask(Saleroom.query(Query.Kind.LOT).setLot(lot)).getLot().getSpec();
+  }
+
+  /** In format 6, a file gives lot 2 its entry, and staff then save another. */
+  private void editInFormat6(
+      CatalogueFile.Builder file, LotSpec.Builder row, LotSpec.Builder edit) {
+    room.entry(OwnerCommands.upgrade(6));
+    accepted(lots(file, row));
+    accepted(room.send(room.staff().setPutLots(Saleroom.list(edit))));
+    room.upgrade();
+  }
+
+  private static LotSpec.Builder portrait(String medium) {
+    return lot("2").addAttributes("Artist: Gwen John").addAttributes("Medium: " + medium);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"Oil, false", "Print, true"})
+  void anAttributeThatWasRemovedInFormat6StaysAway(String medium, boolean inDoubt) {
+    var file = CatalogueFile.newBuilder().addAttributeNames("Artist").addAttributeNames("Medium");
+    editInFormat6(file, portrait("Oil"), lot("2").addAttributes("Medium: Oil"));
+    assertThat(lots(file, portrait(medium)).hasRefusal()).isEqualTo(inDoubt);
+    assertThat(entry("2").getAttributesList()).containsExactly("Medium: Oil");
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"REFUSE_FILE", "REPLACE_EDITS"})
+  void aDashThatIsNowReadAsBlankIsStillAnOldCell(OnEdits told) {
+    var file = CatalogueFile.newBuilder().setHasNotices(true);
+    editInFormat6(file, lot("2").setNotice("-"), lot("2").setNotice("A copy"));
+    accepted(lots(file.setOnEdits(told), lot("2")));
+    assertThat(entry("2").getNotice()).isEqualTo("A copy");
   }
 }
