@@ -3,6 +3,9 @@ import { Glances } from "./glances.js";
 /** @import { Board } from "../client/board.js" */
 /** @import { LotState } from "../client/types.js" */
 
+/** The room has seen these lots go, unlike one that the office takes out. @type {Set<unknown>} */
+const OPENED = new Set(["open", "hammered", "sold", "passed"]);
+
 /** Holds a clerk to the list of next lots as they saw it, since an opening unseals a book for good. */
 export class NextLots {
   /** @type {Glances<string[]>} */
@@ -28,7 +31,7 @@ export class NextLots {
    */
   seenAt(place, lot) {
     const seen = this.#glances.view?.earlier ?? [];
-    const left = seen.filter((each) => this.#board.state(each)?.status === "upcoming");
+    const left = seen.filter((each) => !OPENED.has(this.#board.state(each)?.status));
     if (left.at(place) !== lot?.lot)
       throw new Error("The next lots changed just before. Look again");
     return lot;
