@@ -105,7 +105,7 @@ final class CatalogueRoutes {
   }
 
   static void edit(ApiCall call) {
-    Fields fields = call.request().fields();
+    call.request().requireObject();
     // An edit that changes nothing is saved too, since only the ledger knows whether it is a retry.
     withEntry(
         call,
@@ -113,7 +113,7 @@ final class CatalogueRoutes {
             save(
                 call,
                 sale,
-                LotJson.edited(lot.getSpec(), fields, SaleJson.zone(sale)),
+                LotJson.edited(lot.getSpec(), call.request().fields(), SaleJson.zone(sale)),
                 saved -> Responses.ok(out -> LotJson.fullEntry(out, saved))));
   }
 

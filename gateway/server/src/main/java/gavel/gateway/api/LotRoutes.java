@@ -154,7 +154,7 @@ final class LotRoutes {
 
   static void put(ApiCall call) {
     Request request = call.request();
-    Fields fields = request.fields();
+    request.requireObject();
     call.withTerms(
         sale ->
             call.command(
@@ -162,7 +162,8 @@ final class LotRoutes {
                     sale,
                     request
                         .command()
-                        .setPutLot(LotJson.spec(request.lot(), fields, SaleJson.zone(sale)))),
+                        .setPutLot(
+                            LotJson.spec(request.lot(), request.fields(), SaleJson.zone(sale)))),
                 result ->
                     Responses.saved(
                         result.getCreated(), out -> LotJson.entry(out, result.getLot()))));

@@ -220,6 +220,14 @@ final class Request {
     return Fields.parse(body.length == 0 ? EMPTY_OBJECT : body);
   }
 
+  /**
+   * Refuses a malformed body, for a call that reads its {@link #fields} after a wait. They can be
+   * fifty times the body's size, which no reservation allows for.
+   */
+  void requireObject() {
+    var _ = fields();
+  }
+
   /** The Idempotency-Key, without the quotes that RFC 9651 allows around it. */
   @Nullable String key() {
     List<String> values = headers.getAll("idempotency-key");
