@@ -286,6 +286,9 @@ final class LedgerLinks {
     long wantedUntil = Long.MIN_VALUE;
     long secondDueAt;
 
+    /** Until then a call may be waiting that has already lost a silent link's time. */
+    long waryUntil = Long.MIN_VALUE;
+
     /** Of {@link #link}. */
     Echoes echoes = new Echoes();
 
@@ -452,6 +455,7 @@ final class LedgerLinks {
 
     private void reachedBy(Link from, long now) {
       if (!from.equals(link)) {
+        waryUntil = from.equals(second) && worked() ? now + Deadlines.CALL : waryUntil;
         adopt(from);
       } else if (echoes.areMissingSince(now - Deadlines.QUIET_NODE)) {
         return;
@@ -467,7 +471,7 @@ final class LedgerLinks {
       // A link that is relayed gives way to a direct one as soon as that can be had.
       if (!(from instanceof RelayedLink)) {
         closeSecond();
-        secondDueAt = now + Deadlines.SECOND_LINK;
+        secondDueAt = now + (now < waryUntil ? Deadlines.MISSED_HEARTBEATS : Deadlines.SECOND_LINK);
       }
     }
 

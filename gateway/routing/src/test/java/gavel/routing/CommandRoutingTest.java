@@ -56,6 +56,22 @@ class CommandRoutingTest extends CommandFixture {
   }
 
   @Test
+  void resendsInTimeWhenThreeLinksInARowDropSilently() {
+    bid();
+    for (int drop = 0; drop < 3; drop++) {
+      theRequestAt(a);
+      FakeCluster.Wire wire = Objects.requireNonNull(a.wire);
+      wire.severed = true;
+      while (!wire.closed) {
+        cluster.pass(1);
+      }
+    }
+    assertThat(heard).isEmpty();
+    a.answer(theRequestAt(a), "receipt");
+    assertThat(heard).containsExactly("receipt");
+  }
+
+  @Test
   void dialsAfreshIfTheSecondLinkIsLostToo() {
     bid();
     theRequestAt(a);
