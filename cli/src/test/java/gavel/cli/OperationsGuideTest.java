@@ -103,6 +103,23 @@ class OperationsGuideTest {
             "[Unit]", "StartLimitIntervalSec=0", "[Service]", "UMask=0077", "Restart=always");
   }
 
+  /** With no quorum every gateway fails its check, and only a gateway can say why. */
+  @Test
+  void theBalancerFallsBackOnEveryGatewayWhileNoneIsReady() throws IOException {
+    List<String> lines = Files.readAllLines(Path.of("../deploy/haproxy.cfg"));
+    List<String> servers =
+        lines.stream()
+            .filter(line -> line.startsWith("  server "))
+            .map(line -> line.strip().split(" ", 3)[2])
+            .toList();
+
+    assertThat(lines).contains("  option allbackups");
+    assertThat(servers)
+        .filteredOn(server -> !server.contains(" backup"))
+        .isNotEmpty()
+        .allSatisfy(address -> assertThat(servers).contains(address + " backup no-check"));
+  }
+
   @Test
   void eachRoleTakesTheOptionsThatItsUnitGives() {
     for (Object role :
