@@ -247,6 +247,41 @@ class WayInTest extends GatewayFixture {
     stopping.join();
   }
 
+  /**
+   * An open bug: the manual's roll stops the next gateway once this one is ready. Then neither is a
+   * way in, although both serve, so ends move.
+   */
+  @Test
+  @Tag("known-limit")
+  void aRollOfTwoGatewaysLeavesNoWayIn() throws Exception {
+    get("/v1/gateways");
+    awaitWayIn(true);
+    try (var itsOwner = new ScriptedOwner()) {
+      ownerAddress = itsOwner.listen(SECRET);
+      try (Gateway restarted = Gateway.start(config(ANY_PORT, null), endedDrain())) {
+        InetSocketAddress door = restarted.address();
+        while (!get(new Socket(door.getAddress(), door.getPort()), "/readyz").equals("200")) {
+          Thread.sleep(1);
+        }
+        Thread stopping = Thread.ofPlatform().start(gateway::close);
+        awaitWayIn(false);
+
+        assertThat(get("/v1/gateways")).isEqualTo("200");
+        assertThat(owner.hasAWayIn()).isFalse();
+        assertThat(itsOwner.hasAWayIn()).isFalse();
+
+        endTheDrain();
+        stopping.join();
+      }
+    }
+  }
+
+  private static ScriptedTiming endedDrain() {
+    var timing = new ScriptedTiming();
+    timing.drained.complete(null);
+    return timing;
+  }
+
   private void awaitWayIn(boolean wanted) throws InterruptedException {
     while (owner.hasAWayIn() != wanted) {
       Thread.sleep(1);
