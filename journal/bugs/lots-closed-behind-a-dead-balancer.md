@@ -6,7 +6,7 @@
 
 **Cause.** We looked only at clients' requests, and a quiet sale has none. But a live balancer also checks `/readyz`, whether or not anybody bids.
 
-**Fix.** A gateway learns the interval of the checks on its `--checks` port, once they have gone on for 10 s. After two intervals and a second without one it is no way in, and logs a warning.
+**Fix.** A gateway learns the interval of the checks on its `--checks` port, at first only once they had gone on for 10 s, [which was a bug](new-gateway-never-missed-its-balancer.md). After two intervals and a second without one it is no way in, and logs a warning.
 When they return it joins as after failing `/readyz`, and the time is given back. A client's request by way of the balancer counts as a check, and 35 s of such show that the checks were turned off. At first [other requests counted too](request-round-a-dead-balancer.md).
 
 **A first version** forgot the checks at the first request that came without them. A separately run test with HAProxy showed that a balancer passes clients before its first check, and after its last. A second failure within 10 s, or a soft stop, then went unnoticed for good.

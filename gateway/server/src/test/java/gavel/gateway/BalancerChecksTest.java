@@ -2,6 +2,7 @@ package gavel.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -22,11 +23,70 @@ class BalancerChecksTest {
     assertThat(checks.haveStopped(now + HOUR)).isTrue();
   }
 
+  @Test
+  void withNoCheckThereIsNoneToMiss() {
+    assertThat(checks.haveStopped(HOUR)).isFalse();
+  }
+
   @ParameterizedTest
-  @CsvSource({"50, 100", "4, 5000", "20, 60000"})
-  void briefOrRareChecksAreNoBalancers(int count, long interval) {
+  @CsvSource({"1, 1000, 3000", "2, 1000, 3000", "6, 1000, 3000", "50, 100, 3000", "4, 5000, 11000"})
+  void aBalancerThatDiesSoonAfterItsFirstCheckIsMissed(int count, long interval, long patience) {
     check(count, interval);
-    assertThat(checks.haveStopped(now + HOUR)).isFalse();
+    assertThat(checks.haveStopped(now + 2 * interval)).isFalse();
+    assertThat(checks.haveStopped(now + patience + 1)).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"5, 1", "5, 2", "20, 1", "20, 3"})
+  void outagesInARowAreEachNoticedAsSoonAsTheFirst(int checksBefore, int checksBetween) {
+    check(checksBefore, 1000);
+    for (long outage : new long[] {2500, 5000, 9000, 20_000, 9000, 9000, 60_000}) {
+      check(1, outage);
+      check(checksBetween - 1, 1000);
+      assertThat(checks.haveStopped(now + 3001)).isTrue();
+    }
+  }
+
+  @Test
+  void soAreThoseOfTwoBalancersThatCheckInTurn() {
+    for (long outage : new long[] {700, 700, 700, 700, 700, 700, 5000, 9000}) {
+      check(1, outage);
+      check(1, 300);
+    }
+    assertThat(checks.haveStopped(now + 3001)).isTrue();
+  }
+
+  /** Each is a balancer's gaps, which repeat. Several machines make them uneven. */
+  @ParameterizedTest
+  @ValueSource(strings = {"10000", "60000", "20 20 29960", "2000 28000", "1000 1000 1000 7000"})
+  void aSlowOrUnevenBalancerIsLearntInOneRound(String gaps) {
+    checks.checked(now);
+    falseAlarms(gaps, 1);
+    assertThat(falseAlarms(gaps, 100)).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"10000, 4", "120000, 4", "2000 28000, 20", "1000 1000 1000 7000, 10"})
+  void aBalancerThatIsSlowedIsLearntAgain(String gaps, int rounds) {
+    check(20, 1000);
+    falseAlarms(gaps, rounds);
+    assertThat(falseAlarms(gaps, 100)).isZero();
+  }
+
+  @Test
+  void aPersonsChecksAmongABalancersRaiseNoAlarm() {
+    check(20, 10_000);
+    assertThat(falseAlarms("1000 2000 7000 10000 10000", 20)).isZero();
+  }
+
+  /** An open bug: they are all that a balancer which has been slowed would send. */
+  @ParameterizedTest
+  @CsvSource({"9000, 4", "9000 1000, 20"})
+  @Tag("known-limit")
+  void aLongCrashLoopPassesForSlowChecks(String gaps, int crashes) {
+    check(20, 1000);
+    falseAlarms(gaps, crashes);
+    assertThat(checks.haveStopped(now + 9000)).isFalse();
   }
 
   @Test
@@ -62,6 +122,18 @@ class BalancerChecksTest {
     checks.visited(now + 6000);
     checks.visited(now + 60_000);
     assertThat(checks.haveStopped(now + HOUR)).isTrue();
+  }
+
+  private int falseAlarms(String gaps, int rounds) {
+    int alarms = 0;
+    for (int round = 0; round < rounds; round++) {
+      for (String gap : gaps.split(" ", -1)) {
+        now += Long.parseLong(gap);
+        alarms += checks.haveStopped(now) ? 1 : 0;
+        checks.checked(now);
+      }
+    }
+    return alarms;
   }
 
   private void check(int count, long interval) {
