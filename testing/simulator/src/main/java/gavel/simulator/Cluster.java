@@ -201,20 +201,21 @@ final class Cluster {
 
   /** Why the shards are not all owned, with every voter proven and as far on as its owner. */
   @Nullable String unrest() {
-    Map<Integer, Map<String, ReplicaStatus>> shards = shards();
-    for (var shard : shards.entrySet()) {
-      Map<String, ReplicaStatus> replicas = shard.getValue();
-      ReplicaStatus owner = ownerAmong(replicas);
-      // A shard that lost a founder before it formed is given up, even if it once had an owner.
-      boolean abandoned =
-          shard.getKey() != Shards.DIRECTORY
-              && (replicas.values().stream().allMatch(r -> r.getFencingToken() == 0)
-                  || isAbandoned(shard.getKey()));
-      if (owner == null ? !abandoned : !allLevel(replicas, owner)) {
-        return "shard " + shard.getKey() + " is " + replicas;
-      }
-    }
-    return null;
+    return shards().entrySet().stream()
+        .filter(shard -> !isAtRest(shard.getKey(), shard.getValue()))
+        .map(shard -> "shard " + shard.getKey() + " is " + shard.getValue())
+        .findFirst()
+        .orElse(null);
+  }
+
+  private boolean isAtRest(int shard, Map<String, ReplicaStatus> replicas) {
+    ReplicaStatus owner = ownerAmong(replicas);
+    // A shard that lost a founder before it formed is given up, even if it once had an owner.
+    boolean abandoned =
+        shard != Shards.DIRECTORY
+            && (replicas.values().stream().allMatch(r -> r.getFencingToken() == 0)
+                || isAbandoned(shard));
+    return owner == null ? abandoned : allLevel(replicas, owner);
   }
 
   private boolean isAbandoned(int shard) {
@@ -225,20 +226,42 @@ final class Cluster {
 
   /** Call when there is no {@link #unrest}. */
   void requireEqualReplicas() {
-    shards()
-        .forEach(
-            (shard, replicas) -> {
-              ReplicaStatus owner = ownerAmong(replicas);
-              List<String> voters = owner == null ? List.of() : owner.getVotersList();
-              long versions =
-                  machines.stream()
-                      .filter(machine -> voters.contains(machine.name))
-                      .map(machine -> withColdPacks(contents(machine, shard), machine.store))
-                      .distinct()
-                      .count();
-              Check.EQUAL_REPLICAS.require(
-                  versions <= 1, () -> "shard " + shard + " differs among " + voters);
-            });
+    shards().forEach(this::requireEqualReplicas);
+  }
+
+  private void requireEqualReplicas(int shard, Map<String, ReplicaStatus> replicas) {
+    ReplicaStatus owner = ownerAmong(replicas);
+    List<String> voters = owner == null ? List.of() : owner.getVotersList();
+    long versions =
+        machines.stream()
+            .filter(machine -> voters.contains(machine.name))
+            .map(machine -> withColdPacks(contents(machine, shard), machine.store))
+            .distinct()
+            .count();
+    Check.EQUAL_REPLICAS.require(
+        versions <= 1, () -> "shard " + shard + " differs among " + voters);
+  }
+
+  /**
+   * Compares the replicas of each shard that is now at rest, and returns whether every shard has
+   * been compared and still has its owner and voters. Idle shards log their snapshots, so many far
+   * ones may never rest all at once.
+   *
+   * @param compared by shard, its owner's token and voters when it was last compared
+   */
+  boolean compareShardsAtRest(Map<Integer, List<Object>> compared) {
+    boolean all = true;
+    for (var shard : shards().entrySet()) {
+      ReplicaStatus owner = ownerAmong(shard.getValue());
+      List<Object> tenure =
+          owner == null ? List.of() : List.of(owner.getFencingToken(), owner.getVotersList());
+      if (isAtRest(shard.getKey(), shard.getValue())) {
+        requireEqualReplicas(shard.getKey(), shard.getValue());
+        compared.put(shard.getKey(), tenure);
+      }
+      all &= tenure.equals(compared.get(shard.getKey()));
+    }
+    return all;
   }
 
   private Map<Integer, Map<String, ReplicaStatus>> shards() {

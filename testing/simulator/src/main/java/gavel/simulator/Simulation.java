@@ -6,7 +6,9 @@ import gavel.protocol.auction.BidKind;
 import gavel.protocol.auction.Command;
 import gavel.protocol.auction.Reoffer;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -310,8 +312,8 @@ final class Simulation {
     Check.PROGRESS.require(
         world.poll(() -> cluster.gateways.stream().allMatch(Gateway::isCurrent), CURRENT_MILLIS),
         () -> "a screen is still behind or stale");
-    await(() -> cluster.unrest() == null, () -> String.valueOf(cluster.unrest()));
-    cluster.requireEqualReplicas();
+    Map<Integer, List<Object>> compared = new TreeMap<>();
+    await(() -> cluster.compareShardsAtRest(compared), () -> String.valueOf(cluster.unrest()));
     await(() -> cluster.waits().isEmpty(), () -> "replicas still wait: " + cluster.waits());
     if (store != null) {
       auditArchive(store);
