@@ -38,6 +38,7 @@ final class SimLink implements Link {
   private boolean severed;
   private boolean arrivalDue;
   private int silentTicks;
+  private int peerWakings;
 
   /** What is written in one instant is one packet. */
   private long packetAt = -1;
@@ -176,13 +177,13 @@ final class SimLink implements Link {
   /** Closes after the same silence as a real link does. */
   void tick() {
     SimLink peer = other();
-    boolean heard =
-        peer.open
-            && !peer.severed
-            && !peer.isStuck()
-            && peer.process.isRunning()
-            && network.passes(farEnd(), process.name);
-    silentTicks = heard ? 0 : silentTicks + 1;
+    boolean carries =
+        peer.open && !peer.severed && !peer.isStuck() && network.passes(farEnd(), process.name);
+    if (network.hearsBetweenPauses && carries && peerWakings != peer.process.wakings()) {
+      silentTicks = 0;
+    }
+    peerWakings = peer.process.wakings();
+    silentTicks = carries && peer.process.isRunning() ? 0 : silentTicks + 1;
     // A machine that has rebooted answers an old connection's next keep-alive with a reset.
     boolean reset = silentTicks >= KEEP_ALIVE_TICKS && network.hasRestarted(peer.process, process);
     if (reset || silentTicks >= SILENT_TICKS) {

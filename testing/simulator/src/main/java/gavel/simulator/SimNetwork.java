@@ -51,6 +51,12 @@ final class SimNetwork {
   /** Whether ledger nodes get no packs from each other, except those that a request waits for. */
   boolean losesPacks;
 
+  /**
+   * Whether a link hears a peer that runs only between two of its ticks, as a real link does.
+   * Otherwise a starved process loses its links as well, which is the harsher fault.
+   */
+  boolean hearsBetweenPauses;
+
   /** What one ledger node can send another, or 0 for no limit. */
   int megabitsBetweenLedgers;
 

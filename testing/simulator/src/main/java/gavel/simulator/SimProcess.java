@@ -52,6 +52,7 @@ final class SimProcess implements Loop, Network {
   private boolean alive = true;
   private boolean paused;
   private int pauses;
+  private int wakings;
 
   /** All the processor time that it has been charged. Other work is free. */
   LongSupplier workNanos = () -> 0;
@@ -163,7 +164,13 @@ final class SimProcess implements Loop, Network {
         });
   }
 
+  /** How many pauses have ended. */
+  int wakings() {
+    return wakings;
+  }
+
   void resume() {
+    wakings += paused ? 1 : 0;
     become(alive, false);
     runPostponed();
   }

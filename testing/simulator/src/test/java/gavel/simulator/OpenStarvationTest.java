@@ -58,6 +58,7 @@ class OpenStarvationTest extends ClosingLot {
 
   @Test
   void aFailoverStillTakesOverASecond() {
+    cluster.network.hearsBetweenPauses = true;
     Machine owner = owner();
     owner.stop(true);
     for (Machine machine : cluster.machines) {
