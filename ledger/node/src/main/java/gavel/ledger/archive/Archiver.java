@@ -227,7 +227,9 @@ public final class Archiver {
       if (open.isOpen() && shards.values().stream().noneMatch(ShardArchiver::isUploading)) {
         shards.values().stream()
             .filter(shard -> shard.wantsSnapshot(loop.millis() - busyAt >= LULL_MILLIS))
-            .min(Comparator.comparing(ShardArchiver::hasRun))
+            .min(
+                Comparator.comparing(ShardArchiver::hasRun)
+                    .thenComparingLong(ShardArchiver::snapshotBegunAt))
             .ifPresent(ShardArchiver::beginSnapshot);
       }
       open.tick(shards.values());

@@ -84,6 +84,7 @@ final class ShardArchiver {
   private long currentAt;
   private long notedAt;
   private long nextHandOver = Long.MIN_VALUE;
+  private long snapshotBegunAt = Long.MIN_VALUE;
   private boolean publishing;
 
   /** The entry that logged this owner's tenure, or 0 until that is applied. */
@@ -304,7 +305,13 @@ final class ShardArchiver {
     }
   }
 
+  /** Shards take turns, so that those that keep needing snapshots cannot starve another. */
+  long snapshotBegunAt() {
+    return snapshotBegunAt;
+  }
+
   void beginSnapshot() {
+    snapshotBegunAt = loop.millis();
     Position at = raft.positionAt(replica.state().index());
     var upload = new SnapshotUpload(stream, database, loop, replica.state(), time(), !hasRun());
     if (!hasRun()) {
