@@ -131,6 +131,15 @@ class OtherGoodsApiTest extends PlatformSaleFixture {
   }
 
   @Test
+  void aFirstDescriptionBesideANewNamesakeClearsNothing() {
+    write("/lots/1/edit", "{'reserve':90000}").is(200);
+    String next = HEADER + ",Description\n1,Vase,100,Ming\n4,Vase,100,";
+    file(CATALOGUE + "?edits=replace", next).is(422, "needs_same_goods=true");
+    file(CATALOGUE + "?same_goods=true", next).is(200, "created=1", "updated=1");
+    read(ENTRY).is(200, "reserve=90000");
+  }
+
+  @Test
   void aCorrectedTitleKeepsTheRest() {
     write("/lots/1/edit", "{'reserve':90000}").is(200);
     file(CATALOGUE, HEADER + ",Description\n1,A blue vase,100,Ming").is(200, "updated=1");

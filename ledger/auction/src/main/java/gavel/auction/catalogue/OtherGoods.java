@@ -57,7 +57,7 @@ final class OtherGoods {
   /** Many lots may be alike, and each search reads the entries of all their rows. */
   private final Map<Traits, Boolean> elsewhere = new HashMap<>();
 
-  private final Map<LotSpec, Traits> traitsOfRows = new IdentityHashMap<>();
+  private final IdentityHashMap<LotSpec, Traits> traitsOfRows = new IdentityHashMap<>();
 
   OtherGoods(WorkingSet workingSet, Sale sale, PutLots part) {
     this.workingSet = workingSet;
@@ -94,14 +94,16 @@ final class OtherGoods {
     } else {
       differing.removeIf(trait -> !applies(trait, before, row));
       boolean replaced = differing.stream().anyMatch(trait -> trait.isReplaced(before, row));
-      moves =
+      boolean mayMove =
           (differing.contains(Trait.DESCRIPTION) && isElsewhere(goods.words()))
               || (replaced && isElsewhere(goods));
       // Goods of one title may have moved to a row of another step.
       boolean unseen = part.getLotsCount() < sale.state.getImportOrBuilder().getRows();
-      if (!moves && !(replaced && unseen)) {
+      if (!mayMove && !(replaced && unseen)) {
         return taken;
       }
+      // A description that only grows may be of the same goods, so nothing is cleared for it.
+      moves = mayMove && replaced;
     }
     if (lot.state.getHasCalls()) {
       return refusal(before, "telephone calls", "cancel them first");

@@ -236,7 +236,10 @@ public final class Respellings {
     return twinOfBidder(
         prefix,
         id,
-        other -> workingSet.peekBidder(sale, other) instanceof Bidder it && it.isRegistered());
+        other -> {
+          Bidder known = workingSet.peekBidder(sale, other);
+          return known != null && known.isRegistered();
+        });
   }
 
   private @Nullable String twinOfBidder(String prefix, String id, Predicate<String> isRegistered) {
