@@ -175,6 +175,7 @@ commit, `1a6cd07`, so their hashes here only tell them apart.
 - [Containers, packages and metrics](deploying.md)
 - [Installing it as a newcomer would](installing.md)
 - [Set-ups that were unsafe unless someone had read the manual](safe-set-ups.md)
+- [Learning how often a balancer checks](learning-a-balancers-checks.md)
 
 ## Speed
 

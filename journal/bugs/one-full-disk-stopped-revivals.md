@@ -6,8 +6,10 @@
 
 **Cause.** Each revival needed room on the fullest disk.
 
-**Fix.** A share's first sale needs room only on most of the shard's disks. Further ones still go by the fullest, so bulk work proceeds one sale at a time and cannot be what fills it.
+**Fix.** The first sale of staff's share needs room only on most of the shard's disks.
 
-**What remains.** Those first sales can stop a ledger whose disk is all but full, as any bid can. The status does not show a refusal for room.
+My first fix gave that to every share. An erasure or a resend then went on one sale at a time, faster than the fullest disk gave up its packs, and two of eight seeds of `PastRecoveriesTest` filled it. Both passed without it.
 
-**Test.** `RevivalBudgetTest.oneFullDiskStopsNoChangeToThePast`.
+**What remains.** An erasure, a resend and a late bid still wait while any ledger's disk is full, and the status does not say so. Stopping that ledger ends the wait.
+
+**Tests.** `RevivalBudgetTest.oneFullDiskStopsNoAdjustment`. `anErasureWaitsUntilAFullDiskHasRoom` pins what remains.

@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -72,7 +73,8 @@ public final class LeaveCommand implements Callable<Integer> {
 
   /** Otherwise a mistaken option would send the word to the default address, and another node. */
   private void requireLedgersOptions() {
-    CommandSpec ledger = spec.parent().subcommands().get("ledger").getCommandSpec();
+    CommandSpec ledger =
+        Objects.requireNonNull(spec.parent().subcommands().get("ledger")).getCommandSpec();
     for (Iterator<String> words = ledgersOtherOptions.iterator(); words.hasNext(); ) {
       String word = words.next();
       OptionSpec option = ledger.optionsMap().get(word.split("=", 2)[0]);

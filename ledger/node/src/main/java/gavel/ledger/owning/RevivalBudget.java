@@ -123,9 +123,9 @@ final class RevivalBudget {
     var share = new Share(auction.houseOf(sale), asker);
     long size = (long) past.packsOf(ownUnit(sale)).size() * Retirer.Settings.PACK_BYTES;
     List<RevivalRoom> rooms = rooms();
-    // Room on most disks is enough for one sale, since a single full one must stop nothing.
-    long room =
-        rooms.stream().mapToLong(RevivalRoom::getBytes).sorted().toArray()[(rooms.size() - 1) / 2];
+    long[] byRoom = rooms.stream().mapToLong(RevivalRoom::getBytes).sorted().toArray();
+    // One full disk must not stop staff. Work on many sales waits, or it would be what fills one.
+    long room = byRoom[asker == Asker.STAFF ? (byRoom.length - 1) / 2 : 0];
     long budget =
         rooms.stream().mapToLong(it -> it.getBytes() / it.getShards()).min().orElseThrow();
     long held = bytesByShare.getOrDefault(share, 0L);
