@@ -22,11 +22,16 @@ public final class DiskHealth {
 
   private static final int BEHIND_TICKS = 2000 / Ticker.TICK_MILLIS;
 
+  /** A sync that has taken this long is judged only by how the peers' disks are now. */
+  private static final int HUNG_TICKS = 5000 / Ticker.TICK_MILLIS;
+
   private record Report(int syncTicks, long expires) {}
 
   private final SyncRace race = new SyncRace();
   private final Map<String, Report> reports = new HashMap<>();
   private final Map<String, Long> lastBehind = new HashMap<>();
+  // The longest that each peer has reported since the sync under way began.
+  private final Map<String, Integer> slowestInThisSync = new HashMap<>();
   private int ticksBehind;
   private long now;
   private long suspectUntil;
@@ -38,6 +43,11 @@ public final class DiskHealth {
     reports.values().removeIf(report -> report.expires() <= now);
     boolean wasStalled = isStalled();
     outrun = race.tick(syncing, syncs, rival);
+    if (race.ticksInThisSync() == 0 || hasBeenInOneSyncFor(HUNG_TICKS)) {
+      slowestInThisSync.clear();
+    } else {
+      reports.forEach((peer, it) -> slowestInThisSync.merge(peer, it.syncTicks(), Math::max));
+    }
     boolean onRecord = now < suspectUntil;
     if (isStalled() != wasStalled) {
       LOG.warn(wasStalled ? "the disk is syncing again" : "the disk has stalled; giving up shards");
@@ -98,9 +108,16 @@ public final class DiskHealth {
    */
   public boolean mayBeAloneStalled(List<String> voters) {
     int half = race.ticksInThisSync() / 2;
-    long slow =
-        voters.stream().map(reports::get).filter(r -> r != null && r.syncTicks() >= half).count();
+    long slow = voters.stream().filter(voter -> slowestLately(voter) >= half).count();
     return isStalled() && voters.size() - 1 - slow > voters.size() / 2;
+  }
+
+  /** When a slow spell ends on all disks, one of them is still in its last slow sync. */
+  private int slowestLately(String peer) {
+    Report report = reports.get(peer);
+    return report == null
+        ? 0
+        : Math.max(report.syncTicks(), slowestInThisSync.getOrDefault(peer, 0));
   }
 
   /** Whether a leader should resign in this tick, to a quorum that syncs in this many. */

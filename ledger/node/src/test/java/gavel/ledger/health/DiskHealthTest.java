@@ -9,6 +9,7 @@ import org.junit.jupiter.api.Test;
 
 class DiskHealthTest {
   private static final List<String> PEERS = List.of("b", "c");
+  private static final List<String> VOTERS = List.of("a", "b", "c");
 
   private final DiskHealth health = new DiskHealth();
 
@@ -25,6 +26,32 @@ class DiskHealthTest {
     stayBehind(3000, "b");
     stayBehind(1000, "");
     assertThat(health.isAloneBehind(3, () -> PEERS)).isFalse();
+  }
+
+  @Test
+  void aSyncIsNoStallBesideAPeerThatWasAsSlowDuringIt() {
+    stayInSync(900, 1100);
+    stayInSync(200, 0);
+    assertThat(health.mayBeAloneStalled(VOTERS)).isFalse();
+    stayInSync(1200, 0);
+    assertThat(health.mayBeAloneStalled(VOTERS)).isTrue();
+  }
+
+  @Test
+  void aPeersPastStallExcusesNoSyncOfFiveSeconds() {
+    stayInSync(900, 60_000);
+    stayInSync(4000, 0);
+    assertThat(health.mayBeAloneStalled(VOTERS)).isFalse();
+    stayInSync(100, 0);
+    assertThat(health.mayBeAloneStalled(VOTERS)).isTrue();
+  }
+
+  /** Only b is heard. */
+  private void stayInSync(int millis, int peersSyncMillis) {
+    for (int tick = 0; tick < millis / Ticker.TICK_MILLIS; tick++) {
+      health.heard("b", PeerHeartbeat.newBuilder().setSyncMillis(peersSyncMillis).build());
+      health.tick(true, 0, () -> SyncRace.NO_RIVAL);
+    }
   }
 
   private void stayBehind(int millis, String alsoBehind) {
