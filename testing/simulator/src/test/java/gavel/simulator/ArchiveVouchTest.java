@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -130,6 +131,17 @@ class ArchiveVouchTest {
 
     assertThat(answers).noneMatch(Result::hasReceipt);
     assertThat(sale.replicas()).isNotEmpty().noneMatch(ReplicaStatus::getOwner);
+  }
+
+  /** No bid waits for the store, so only the operator can keep such owners from serving. */
+  @Test
+  @Tag("known-limit")
+  void ownersThatAVouchNamedAsLostGiveReceiptsUntilTheyReadTheArchive() {
+    var sale = new ArchivedSale(7, 3);
+    sale.awaitArchived();
+    wakeTheLost(sale, true, SimStore.Health.DOWN);
+
+    assertThat(sale.<Result>answer(sale::bid).hasReceipt()).isTrue();
   }
 
   /** Two machines are frozen, replaced and vouched for. They wake while the third is down. */

@@ -51,6 +51,7 @@ final class Succession {
   private final Services services;
   private @Nullable VouchEnd vouchEnd;
   private boolean asking;
+  private boolean stopping;
   private boolean confirming;
   private boolean checked;
   private boolean contradicted;
@@ -121,9 +122,7 @@ final class Succession {
   }
 
   void advance() {
-    if (!confirming && isOwning() && (isFenced() || (contradicted && someMemberIsSilent()))) {
-      stopServing();
-    }
+    stopIfShutOut();
     if (vouchEnd != null && awaitsBooks()) {
       vouchEnd.advance();
     }
@@ -160,6 +159,7 @@ final class Succession {
               if (checked && isOwning() && !found.last().isEmpty()) {
                 compare(found);
               }
+              stopIfShutOut();
             },
             failure -> {
               asking = false;
@@ -174,6 +174,14 @@ final class Succession {
             });
   }
 
+  private void stopIfShutOut() {
+    if (!confirming
+        && isOwning()
+        && (stopping || isFenced() || (contradicted && someMemberIsSilent()))) {
+      stopServing();
+    }
+  }
+
   /** With all of them present, a survey would only prove this disk again. */
   private boolean someMemberIsSilent() {
     return replica.raft().peers().stream().anyMatch(peer -> !peer.active());
@@ -181,6 +189,9 @@ final class Succession {
 
   /** Its receipts would be lost. Once unproven it needs every member, and so those who went on. */
   private void stopServing() {
+    // Bids go on committing while the read is out.
+    stopping = true;
+    replica.withholdAnswers();
     // An owner that has merely been replaced, and does not know it yet, fails this read.
     confirming = true;
     owner.read(

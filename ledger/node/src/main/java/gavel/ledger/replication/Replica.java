@@ -89,6 +89,7 @@ public final class Replica {
   private boolean crammed;
   private boolean caughtUpInTick;
   private boolean abandoned;
+  private boolean withholdsAnswers;
 
   Replica(
       int shard,
@@ -159,6 +160,14 @@ public final class Replica {
       }
     }
     receiver.heard(from, message.getIncarnation(), !raft.isSurveying(), this::install);
+  }
+
+  /**
+   * Has the present owner answer no more commands. They stay in flight, so its end tells their
+   * senders that the outcome is unknown.
+   */
+  public void withholdAnswers() {
+    withholdsAnswers = owner != null;
   }
 
   /**
@@ -368,7 +377,7 @@ public final class Replica {
       }
       commands += results.size();
       services.keyspaces().applied(results.size());
-      if (owner != null) {
+      if (owner != null && !withholdsAnswers) {
         answer(owner, entry, results);
       }
     }
@@ -431,6 +440,7 @@ public final class Replica {
     Owner deposed = owner;
     if (deposed != null) {
       owner = null;
+      withholdsAnswers = false;
       confirmed.clear();
       LOG.atInfo()
           .addKeyValue("shard", shard)
