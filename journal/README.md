@@ -218,6 +218,7 @@ commit, `1a6cd07`, so their hashes here only tell them apart.
 - [One round trip for a close](one-round-trip-a-close.md)
 - [Telling a crowd that its clocks have moved](moved-clocks.md)
 - [Measuring 0.7.0](measuring-0.7.0.md)
+- [What the first fixes of 0.8.0 cost](cost-of-0.8.0.md)
 
 ## Checking it
 
@@ -259,6 +260,7 @@ commit, `1a6cd07`, so their hashes here only tell them apart.
 - [Tests that passed with their own fault planted](tests-that-cannot-fail.md)
 - [Times that depend on each other](deadlines.md)
 - [One meaning for each name, and packages by subject](names.md)
+- [Checking the first fixes of 0.8.0](checking-the-first-fixes-of-0.8.0.md)
 
 ## Bugs
 

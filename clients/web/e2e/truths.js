@@ -49,6 +49,7 @@ async function claimNoWinAfterExpiry(world) {
   );
   await sale.open("a", page);
   await sees(page, ".standing", "You are leading, with a maximum of £500");
+  const said = await recordStandingsThroughReloads(page);
   expired = true;
   await page.route(/\/my\//, (route) =>
     route.fulfill({ status: 401, json: EXPIRED, headers: HEADERS }),
@@ -60,6 +61,19 @@ async function claimNoWinAfterExpiry(world) {
   await page.evaluate(() => (location.hash = "lot=1"));
   await sees(page, ".clock", "Sold");
   assert.equal(await page.textContent(".standing"), "");
+  assert.doesNotMatch(said.join(), /You won/);
+}
+
+/** @param {import("playwright-core").Page} page */
+async function recordStandingsThroughReloads(page) {
+  /** @type {string[]} */
+  const said = [];
+  await page.exposeFunction("noteStanding", (/** @type {string} */ text) => said.push(text));
+  const watch = `new MutationObserver(() => noteStanding(document.querySelector(".standing")?.textContent))
+    .observe(document, { subtree: true, childList: true, characterData: true })`;
+  await page.addInitScript(watch);
+  await page.evaluate(watch);
+  return said;
 }
 
 /** @param {World} world */

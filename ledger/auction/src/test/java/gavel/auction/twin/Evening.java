@@ -39,12 +39,14 @@ final class Evening {
   private final List<Consumer<Result>> checks = new ArrayList<>();
   private final List<Supplier<String>> story = new ArrayList<>();
   private final boolean beginsOld;
+  private final boolean checksEveryStep;
   private long stamp;
   private long lastGapEnd;
   private long lastGapLength;
   private long settlements;
 
-  Evening(long seed, Tally tally) {
+  Evening(long seed, Tally tally, boolean checksEveryStep) {
+    this.checksEveryStep = checksEveryStep;
     this.tally = tally;
     random = new Random(new SplittableRandom(seed).nextLong());
     beginsOld = random.nextInt(4) == 0;
@@ -69,7 +71,7 @@ final class Evening {
         case 0 -> failOver(pick(0, 300, 700, 1_999, 2_000, 9_000, 400_000));
         case 1 -> closeSome(pick(0, 0, 500, 3_000));
         case 2 -> closeAll(() -> pick(0, 0, 500, 3_000));
-        case 3 -> retry();
+        case 3 -> retry(oneOf(answered));
         default -> commands();
       }
     }
@@ -84,6 +86,7 @@ final class Evening {
 
   private void commands() {
     advance(random.nextInt(40) == 0 ? 5_000 : pick(0, 1, 100, 500, 1_000), false);
+    int before = answered.size();
     Draws last = oneOf(sales);
     for (int n = random.nextInt(5); n > 0; n--) {
       last = random.nextBoolean() ? last : oneOf(sales);
@@ -92,6 +95,10 @@ final class Evening {
     flush();
     if (random.nextInt(8) == 0) {
       new Comparison(room, last.sale).unsettled();
+    }
+    if (checksEveryStep) {
+      answered.stream().skip(before).toList().forEach(this::retry);
+      sales.forEach(draws -> new Comparison(room, draws.sale).unsettled());
     }
   }
 
@@ -233,8 +240,7 @@ final class Evening {
     }
   }
 
-  private void retry() {
-    Answered old = oneOf(answered);
+  private void retry(Answered old) {
     assertThat(replicas.apply(List.of(old.command()))).containsExactly(old.result());
   }
 

@@ -9,15 +9,25 @@ class TwinTest {
 
   @Test
   void theMachineAgreesWithItsTwin() {
+    play(EVENINGS, false).assertAllDrawn();
+  }
+
+  /** An error that a later command hides shows only so, which costs several times as much. */
+  @Test
+  void itDoesAfterEveryEntryAndEveryRetry() {
+    play(EVENINGS / 8, true);
+  }
+
+  private static Tally play(int evenings, boolean checksEveryStep) {
     var tally = new Tally();
-    for (long seed = FIRST_SEED; seed < FIRST_SEED + EVENINGS; seed++) {
-      var evening = new Evening(seed, tally);
+    for (long seed = FIRST_SEED; seed < FIRST_SEED + evenings; seed++) {
+      var evening = new Evening(seed, tally, checksEveryStep);
       try {
         evening.run();
       } catch (AssertionError | RuntimeException e) {
         throw new AssertionError("gavel.seed=" + seed + "\n" + evening.story(), e);
       }
     }
-    tally.assertAllDrawn();
+    return tally;
   }
 }
