@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { fits, sees } from "./browser.js";
 import { liveSale } from "./live-sale.js";
-import { advance, holdUp } from "./timing.js";
+import { advance, holdUp, linger, LOOK_MS } from "./timing.js";
 
 /** @import { Page } from "playwright-core" */
 /** @import { World } from "./pages.test.js" */
@@ -12,6 +12,7 @@ import { advance, holdUp } from "./timing.js";
  */
 async function openNext(clerk, lot) {
   await sees(clerk, ".queue li:first-child", `Jug ${lot.replace("-R", "")}`);
+  await linger(clerk, LOOK_MS);
   await clerk.keyboard.type("n");
   await sees(clerk, ".block header", new RegExp(`^Lot ${lot} .*On the block`));
 }

@@ -2,7 +2,7 @@ import assert from "node:assert/strict";
 import { readFileSync } from "node:fs";
 import { bidUpTo, fits, press, sees, tap } from "./browser.js";
 import { START_MS } from "./live-sale.js";
-import { advance, holdUp, until } from "./timing.js";
+import { advance, holdUp, linger, LOOK_MS, until } from "./timing.js";
 
 /** @import { Page } from "playwright-core" */
 /** @import { World } from "./pages.test.js" */
@@ -263,6 +263,7 @@ async function mendSlips({ cluster }, { staff, clerk, room }) {
   await staff.getByLabel("Amount", { exact: true }).fill("300");
   await press(staff, "Enter bid");
   await sees(clerk, ".queue", "Book £300");
+  await linger(clerk, LOOK_MS);
   await clerk.keyboard.type("n");
   await sees(clerk, ".left", "Book £300 · commission");
   await advance(clerk, 500);

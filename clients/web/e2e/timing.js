@@ -7,6 +7,9 @@ import { detour } from "./detour.js";
 /** Only catches a hang. It outlasts the two minutes that a paused lot may be given back. */
 export const HANG_MS = Number(process.env.HANG_MS ?? 180_000);
 
+/** Long enough for a clerk to have seen a change. */
+export const LOOK_MS = 500;
+
 /**
  * Asks until the answer is truthy, and returns it.
  * @template T

@@ -17,7 +17,6 @@ import gavel.protocol.auction.PutLots;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -57,7 +56,7 @@ final class OtherGoods {
   /** Many lots may be alike, and each search reads the entries of all their rows. */
   private final Map<Traits, Boolean> elsewhere = new HashMap<>();
 
-  private final IdentityHashMap<LotSpec, Traits> traitsOfRows = new IdentityHashMap<>();
+  private final Map<LotSpec, Traits> traitsOfRows = new HashMap<>();
 
   OtherGoods(WorkingSet workingSet, Sale sale, PutLots part) {
     this.workingSet = workingSet;
