@@ -1,13 +1,11 @@
 """Ten evenings at once, as steps of bench/fleet. Every machine is given the same command."""
 
 import argparse
-import io
 import json
 import shlex
 import socket
 import subprocess
 import sys
-import tarfile
 import threading
 import time
 from contextlib import suppress
@@ -26,8 +24,6 @@ Figures = dict[str, Any]
 SALES = 40
 DISCARD_PORT = 9
 KEEP_WARM_SECONDS = 12
-# The end of a longer log is kept with its beginning.
-LOG_BYTES = 200_000
 
 
 class Run:
@@ -93,30 +89,7 @@ class Run:
             (self.machine.out / f"status-{figures['start']}.json").write_text(status)
 
     def gather(self, step: argparse.Namespace) -> Figures:
-        """Packs every host's --out into one file on the accounts machine."""
-        mine = io.BytesIO()
-        with tarfile.open(fileobj=mine, mode="w") as archive:
-            for file in self.machine.out.iterdir() if not self.barrier.server else ():
-                if file.is_file():
-                    content = file.read_bytes()
-                    if file.suffix == ".log" and len(content) > 2 * LOG_BYTES:
-                        content = content[:LOG_BYTES] + b"\n...\n" + content[-LOG_BYTES:]
-                    entry = tarfile.TarInfo(f"{self.layout.host}/{file.name}")
-                    entry.size = len(content)
-                    archive.addfile(entry, io.BytesIO(content))
-        self.barrier.call("PUT", f"/out/{self.layout.host}", mine.getvalue())
-        hosts = self.barrier.meet().brought
-        if not hosts:
-            return {}
-        packed = self.machine.out / "hosts.tar.xz"
-        with tarfile.open(packed, "w:xz", preset=1) as archive:  # type: ignore[call-arg]
-            for host in sorted(hosts):
-                with tarfile.open(
-                    fileobj=io.BytesIO(self.barrier.call("GET", f"/out/{host}"))
-                ) as t:
-                    for entry in t:
-                        archive.addfile(entry, t.extractfile(entry))
-        return {"gathered": len(hosts), "megabytes": round(packed.stat().st_size / 1e6, 1)}
+        return self.fleet("gather")
 
 
 def keep_warm(layout: Layout) -> None:

@@ -5,6 +5,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 GATEWAY_PORT = 8080
+STORE_PORT = 8170
 ACCOUNTS_PORT = 8179
 LEDGER_PORT = 8180
 MONITOR_PORT = 8181

@@ -13,6 +13,7 @@ from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
+import store
 from layout import ACCOUNTS_PORT, GATEWAY_PORT, LEDGER_PORT, MONITOR_PORT
 from layout import Layout, address, gateway_urls, ledger_addresses, machine_of
 
@@ -56,15 +57,23 @@ class Machine:
         command = [self.recall("launcher"), *map(str, words)]
         return subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True).stdout
 
-    def install(self, launcher: Path, broadcasters: list[str], options: list[str]) -> None:
+    def install(
+        self, launcher: Path, broadcasters: list[str], options: list[str], weed: Path | None
+    ) -> None:
         self.remove()
         self.work.mkdir(parents=True)
         self.witness.mkdir()
         shutil.copy(self.given_secrets, self.secrets)
         (self.work / "launcher").write_text(str(launcher))
         (self.work / "broadcasters").write_text(" ".join(broadcasters))
+        (self.work / "archive").write_text(store.ARCHIVE if weed else "")
         if self.role in SERVERS:
             self.gavel("prepare")
+        if self.role == "ledger":
+            admin = ["--role", "admin", "--house", "h1", "--secrets", self.secrets]
+            (self.work / "admin-token").write_text(self.gavel("token", "fleet", *admin))
+        if weed and self.role == "accounts":
+            store.start(weed, self.host, self.work / "store")
         for name in ("ca", "metrics-token"):
             (self.work / name).write_text(self.gavel(name, "--secrets", self.secrets))
         if self.role:
@@ -86,6 +95,8 @@ class Machine:
         if len(self.layout.cells) > 1:
             options["--cell"] = f"c{self.layout.cells.index(cell) + 1}"
         if self.role == "ledger":
+            if archive := self.recall("archive"):
+                options["--archive"] = archive
             return options | {
                 "--listen": address(self.host, LEDGER_PORT),
                 "--monitor": address(self.host, MONITOR_PORT),
@@ -110,7 +121,8 @@ class Machine:
         if self.host == self.founders[0]:
             seeds = ledger_addresses(self.founders)
             # 0.6.0 has no such option.
-            option = ["--no-archive"] * ("--no-archive" in self.gavel("init", "--help"))
+            known = "--no-archive" in self.gavel("init", "--help")
+            option = ["--no-archive"] * (known and not self.recall("archive"))
             self.gavel("init", "--ledger", seeds, "--secrets", self.secrets, *option)
 
     def start(self) -> None:
@@ -130,7 +142,8 @@ class Machine:
         """A gateway or broadcaster that shares its machine runs as on one of two cores."""
         shared = [h for h in self.layout.hosts if machine_of(h) == machine_of(self.host)][1:]
         two = {"GAVEL_CORES": "2", "GAVEL_JAVA_OPTS": "-XX:ActiveProcessorCount=2"}
-        return (two if shared and self.role in FRONTS else {}) | dict(os.environ)
+        cores = two if shared and self.role in FRONTS else {}
+        return cores | dict(os.environ) | store.environment(self.layout.accounts)
 
     def pid(self) -> int | None:
         """The node's, unless it has ended."""
@@ -154,6 +167,7 @@ class Machine:
 
     def remove(self) -> None:
         self.kill()
+        store.stop(self.work / "store")
         for folder in (self.work, self.witness):
             shutil.rmtree(folder, ignore_errors=True)
 

@@ -9,7 +9,9 @@ from pathlib import Path
 from typing import Any
 
 from barrier import Barrier
+from faults import FAULTS
 from floor import floor
+from gather import gather
 from layout import Layout
 from machine import READY_SECONDS, Machine
 from sickness import SICKNESSES
@@ -27,9 +29,8 @@ def clocks(machine: Machine, barrier: Barrier, args: argparse.Namespace) -> dict
 
 
 def up(machine: Machine, barrier: Barrier, args: argparse.Namespace) -> dict[str, Any]:
-    machine.install(
-        args.launcher, machine.layout.last_of_each_cell(args.broadcasters), args.options
-    )
+    broadcasters = machine.layout.last_of_each_cell(args.broadcasters)
+    machine.install(args.launcher, broadcasters, args.options, args.weed)
     began = barrier.meet().at
     if machine.host in machine.founders:
         machine.found()
@@ -69,10 +70,12 @@ def parse_step(text: str, tool: Path) -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog="a step")
     parser.set_defaults(text=text, tool=tool)
     steps = parser.add_subparsers(required=True)
-    each = {run: steps.add_parser(run.__name__) for run in (clocks, up, storm, down, floor, spare)}
+    runs = (clocks, up, storm, down, floor, spare, gather)
+    each = {run: steps.add_parser(run.__name__) for run in runs}
     for run, step in each.items():
         step.set_defaults(run=run)
     each[up].add_argument("--broadcasters", type=int, default=0)
+    each[up].add_argument("--weed", type=Path)
     each[up].add_argument("launcher", type=Path)
     each[up].add_argument("options", nargs=argparse.REMAINDER)
     each[storm].add_argument("--evenings", type=int)
@@ -80,8 +83,10 @@ def parse_step(text: str, tool: Path) -> argparse.Namespace:
     each[storm].add_argument("--lead", type=int, default=60)
     each[storm].add_argument("--seconds", type=float, default=3)
     each[storm].add_argument("--kill", type=lambda hosts: hosts.split(","), default=[])
+    each[storm].add_argument("--fault", choices=FAULTS)
     each[storm].add_argument("--silently", action="store_true")
     each[storm].add_argument("--profile", type=lambda hosts: hosts.split(","), default=[])
+    each[storm].add_argument("--profile-after", type=float, default=0)
     each[storm].add_argument("--sick", type=sicknesses, default={})
     each[storm].add_argument("--avoid-sick", action="store_true")
     each[storm].add_argument("load", nargs=argparse.REMAINDER)

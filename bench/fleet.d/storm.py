@@ -1,6 +1,7 @@
 """One `gavel load` for each evening, all at the same moment, each checked by itself."""
 
 import argparse
+import csv
 import gzip
 import io
 import json
@@ -15,7 +16,9 @@ from pathlib import Path
 from string import ascii_lowercase, digits
 from typing import Any
 
+import aftermath
 import counters
+import faults
 from barrier import Barrier
 from layout import ACCOUNTS_PORT, Evening, gateway_urls
 from machine import Machine
@@ -113,14 +116,19 @@ def storm(machine: Machine, barrier: Barrier, args: argparse.Namespace) -> dict[
     start = round(barrier.meet().at + args.lead)
     loads = [Load(machine, args, e, start) for e in evenings if host in e.bidders + e.watchers]
     cured = threading.Event()
-    with ThreadPoolExecutor(8) as background:
+    with ThreadPoolExecutor(10) as background:
         counted = background.submit(counters.measure, machine, start - offset, args.seconds)
         pulse = background.submit(counters.pulse, start - offset, args.seconds)
         gauges = background.submit(counters.gauges, machine, start - offset)
         hot_sale = f"load-{base36(1000 * start)}-hot"
         steering = background.submit(counters.steering, machine, hot_sale, start - offset)
         if host in args.profile:
-            background.submit(counters.profile, machine, start - offset, args.seconds)
+            profiled = start - offset + args.profile_after
+            background.submit(counters.profile, machine, profiled, args.seconds)
+        peak = start - offset + args.seconds / 2
+        if args.fault:
+            struck = background.submit(faults.strike, machine, args.fault, hot_sale, peak)
+            recorded = background.submit(aftermath.record, machine, peak)
         if host in args.sick:
             background.submit(SICKNESSES[args.sick[host]], machine, cured)
         try:
@@ -128,7 +136,7 @@ def storm(machine: Machine, barrier: Barrier, args: argparse.Namespace) -> dict[
                 load.prepare()
             barrier.meet()
             if host in args.kill:
-                counters.sleep_until(start - offset + args.seconds / 2)
+                counters.sleep_until(peak)
                 machine.signal(signal.SIGSTOP if args.silently else signal.SIGKILL)
             for load in loads:
                 load.play(barrier)
@@ -138,6 +146,9 @@ def storm(machine: Machine, barrier: Barrier, args: argparse.Namespace) -> dict[
     if host in args.kill:
         machine.kill()
         machine.start()
+        machine.await_ready()
+    if args.fault:
+        struck.result()
         machine.await_ready()
     barrier.meet()
     figures = counted.result() | {"clock_offset_ms": 1000 * offset, "processor_speed": speed}
@@ -149,6 +160,7 @@ def storm(machine: Machine, barrier: Barrier, args: argparse.Namespace) -> dict[
         "counters": figures,
         "steering": steering.result(),
         "before": {"pulse": pulse.result(), "gauges": gauges.result()},
+        "after": recorded.result() if args.fault else [],
         "tables": [load.tables() for load in loads],
     }
     all = barrier.meet(mine).brought
@@ -158,7 +170,8 @@ def storm(machine: Machine, barrier: Barrier, args: argparse.Namespace) -> dict[
     (machine.out / f"counters-{start}.json").write_text(json.dumps(by_host))
     lists = {name: each["steering"] for name, each in all.items() if each["steering"]}
     (machine.out / f"steering-{start}.json").write_text(json.dumps(lists))
-    before = {name: each["before"] for name, each in all.items()}
+    after = {name: each["after"] for name, each in all.items()}
+    before = {name: each["before"] | {"after": after[name]} for name, each in all.items()}
     (machine.out / f"history-{start}.json.gz").write_bytes(
         gzip.compress(json.dumps(before).encode())
     )
@@ -167,6 +180,9 @@ def storm(machine: Machine, barrier: Barrier, args: argparse.Namespace) -> dict[
         for evening in evenings:
             if evening.judge in all and (tables := all[evening.judge]["tables"][0]):
                 print(table(tables, by_host, roles, evening, args.text), file=out)
+                if args.fault:
+                    turnover = list(csv.DictReader(tables["turnover"].splitlines()))
+                    print(aftermath.tables(after, roles, turnover, 500 * args.seconds), file=out)
     return {
         "start": start,
         "evenings": [all[e.judge]["figures"][0] if e.judge in all else None for e in evenings],
