@@ -23,10 +23,14 @@ public final class Binding {
   /** Likewise, that it knows the message {@code clocks}. */
   private static final String CLOCKS = "clocks";
 
+  /** And the messages {@code out_of_touch} and {@code in_touch}. */
+  private static final String TOUCH = "touch";
+
   private Share share = Share.UNKNOWN;
   private boolean isShared;
   private boolean isDeclared;
   private boolean knowsClocks;
+  private boolean knowsTouch;
   private String onlyHouse = "";
 
   /**
@@ -52,6 +56,10 @@ public final class Binding {
     return knowsClocks;
   }
 
+  public boolean knowsTouch() {
+    return knowsTouch;
+  }
+
   /** Throws a {@link Problem} if it keeps to another house. */
   public void require(String house) {
     if (!onlyHouse.isEmpty() && !onlyHouse.equals(house)) {
@@ -71,6 +79,7 @@ public final class Binding {
     List<String> query = List.of(new QueryStringDecoder(handshake.uri()).rawQuery().split("&"));
     isDeclared = query.contains(ONE_HOUSE);
     knowsClocks = query.contains(CLOCKS);
+    knowsTouch = query.contains(TOUCH);
     isShared = false;
     share = Share.UNKNOWN;
   }

@@ -5,8 +5,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The versions of a feed's last few states that differ from its newest only in their clocks. */
 final class ClockRun {
-  /** A client that is further behind is sent the whole state. */
-  private static final int MOST = 4;
+  /** A client that is further behind is sent the whole state. Each lost lease is one gap. */
+  private static final int MOST = 64;
 
   private static final long[] NONE = {};
 
@@ -31,6 +31,15 @@ final class ClockRun {
   /** Whether it includes the state that came so many before the newest. */
   boolean covers(long behind) {
     return behind > 0 && behind <= versions.length;
+  }
+
+  boolean includes(long version) {
+    for (long known : versions) {
+      if (known == version) {
+        return true;
+      }
+    }
+    return false;
   }
 
   long versionBefore(long behind) {

@@ -47,6 +47,7 @@ public final class Fanout {
   final Feeds feeds = new Feeds(this);
   final Seats seats = new Seats();
   final Beats beats = new Beats();
+  final Outages outages = new Outages();
 
   /** The lots that the write in hand has found to be as its client holds them. */
   final UnchangedLots unchanged = new UnchangedLots();

@@ -159,7 +159,7 @@ public final class Feed implements Watcher {
 
   /** The view, if it is all that there is to tell anyone but its leader. */
   @Nullable LotView plainView() {
-    return isPlain && isInTouch() ? view : null;
+    return isPlain ? view : null;
   }
 
   int leaderHash() {
@@ -175,7 +175,12 @@ public final class Feed implements Watcher {
   }
 
   boolean isStaleFor(Watch watch) {
-    return stale || doubted || (unreachable && !isConfirmedFor(watch));
+    return isStaleFor(watch.confirmation);
+  }
+
+  /** For a watch that needs this confirmation. */
+  boolean isStaleFor(long confirmation) {
+    return stale || doubted || (unreachable && !isConfirmed(confirmation));
   }
 
   /** Why there is nothing to follow, if a confirmation since the watch began has found that. */
@@ -317,7 +322,8 @@ public final class Feed implements Watcher {
 
   private void wakeAll() {
     urgent.wake(Priority.FIRST);
-    onlookers.wake(Priority.IN_ORDER);
+    // A fault does this to all of a page's lots, and an update finds each page once.
+    onlookers.wake(Priority.UPDATE);
     unconfirmed.wake(Priority.IN_ORDER);
   }
 
@@ -363,8 +369,10 @@ public final class Feed implements Watcher {
       case Outcome.Failed<ByteString>(Failure why) when why == Failure.NO_SUCH_SALE ->
           settle(true, dropView());
       case Outcome.Failed<ByteString> _ -> {
-        unreachable = true;
-        unconfirmed.wake(Priority.IN_ORDER);
+        if (!unreachable) {
+          unreachable = true;
+          unconfirmed.wake(Priority.IN_ORDER);
+        }
         lane.loop.schedule(RETRY_NANOS, this::ask);
       }
     }

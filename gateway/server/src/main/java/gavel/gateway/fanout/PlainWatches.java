@@ -115,7 +115,12 @@ final class PlainWatches {
     unanswered |= 1L << slot;
     asked[2 * slot] = feed.confirmAfresh();
     asked[2 * slot + 1] = held;
-    feed.unconfirmed.add(screen.seat);
+    if (feed.isInTouch()) {
+      feed.unconfirmed.add(screen.seat);
+    } else {
+      due |= 1L << slot;
+      screen.plan(Priority.FIRST);
+    }
   }
 
   /** Takes the place of a watch that is up to date, and neither parked nor due. */
@@ -162,19 +167,28 @@ final class PlainWatches {
   boolean catchUpFirst() {
     int slot = Long.numberOfTrailingZeros(due);
     Feed feed = feed(slot);
-    LotView view = feed.plainView();
     int shape = told[2 * slot];
-    if (view == null || shape == TOLD_STALE || (hasBidder && bidderHash == feed.leaderHash())) {
+    if (shape == TOLD_STALE) {
+      return false;
+    }
+    if (isStale(slot)) {
+      if (!screen.isToldOfSale(feed)) {
+        return false;
+      }
+      screen.noteStale();
+    }
+    if (!feed.isConfirmed(confirmation(slot))) {
+      due &= due - 1;
+      feed.unconfirmed.add(screen.seat);
+      return true;
+    }
+    LotView view = feed.plainView();
+    if (view == null || (hasBidder && bidderHash == feed.leaderHash())) {
       return false;
     }
     long held = 0;
     if (isUnanswered(slot)) {
       held = asked()[2 * slot + 1];
-      if (!feed.isConfirmed(asked()[2 * slot])) {
-        due &= due - 1;
-        feed.unconfirmed.add(screen.seat);
-        return true;
-      }
       if (view.getVersion() < held) {
         return false;
       }
@@ -188,6 +202,25 @@ final class PlainWatches {
     due &= due - 1;
     feed.onlookers.add(screen.seat);
     return true;
+  }
+
+  /** Null if none of that sale is stale. */
+  @Nullable Feed firstStale(String sale) {
+    for (int slot = 0; slot < feeds.length; slot++) {
+      Feed feed = feeds[slot];
+      if (feed != null && isStale(slot) && feed.topic.getSale().equals(sale)) {
+        return feed;
+      }
+    }
+    return null;
+  }
+
+  private boolean isStale(int slot) {
+    return feed(slot).isStaleFor(confirmation(slot));
+  }
+
+  private long confirmation(int slot) {
+    return isUnanswered(slot) ? asked()[2 * slot] : 0;
   }
 
   private int add(Feed feed, int shape, long shown) {

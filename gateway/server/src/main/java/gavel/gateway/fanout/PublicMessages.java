@@ -103,6 +103,20 @@ public final class PublicMessages {
                     .textOrNull("lot", topic.getLot())));
   }
 
+  static byte[] outOfTouch(Topic topic, boolean look) {
+    return Frames.text(
+        JsonWriter.object(
+            out ->
+                out.text("type", "out_of_touch")
+                    .text("sale", topic.getSale())
+                    .textOrNull("lot", topic.getLot())
+                    .flag("look", look)));
+  }
+
+  static byte[] inTouch(String sale) {
+    return Frames.text(JsonWriter.object(out -> out.text("type", "in_touch").text("sale", sale)));
+  }
+
   public static byte[] reconnect() {
     return Frames.text(JsonWriter.object(out -> out.text("type", "reconnect")));
   }

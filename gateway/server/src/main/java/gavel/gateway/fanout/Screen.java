@@ -43,6 +43,9 @@ public final class Screen extends Recipient {
   private boolean explicit;
   private boolean takesClocks;
 
+  /** Null unless its client knows those messages. */
+  private @Nullable Touch touch;
+
   /** The sale that the client has joined, and is therefore told of in short. */
   private @Nullable String joined;
 
@@ -96,6 +99,30 @@ public final class Screen extends Recipient {
     takesClocks = true;
   }
 
+  /** Its client knows the messages of {@link Touch}. */
+  public void allowTouch() {
+    if (touch == null) {
+      touch = new Touch(lane, this);
+    }
+  }
+
+  /** Whether a stale watch of this feed is told of for its whole sale, and not by itself. */
+  boolean isToldOfSale(Feed feed) {
+    return touch != null && feed.topic.getSale().equals(joined);
+  }
+
+  /** Call when such a watch is stale. */
+  void noteStale() {
+    Objects.requireNonNull(touch).noteStale();
+  }
+
+  /** Call when a watch is no longer shown. */
+  void noteHidden() {
+    if (touch != null) {
+      touch.noteEnded();
+    }
+  }
+
   public boolean isExplicit() {
     return explicit;
   }
@@ -109,6 +136,9 @@ public final class Screen extends Recipient {
     beExplicit();
     boolean isNew = !sale.equals(joined);
     joined = sale;
+    if (touch != null) {
+      touch.joined(sale);
+    }
     return isNew;
   }
 
@@ -142,6 +172,9 @@ public final class Screen extends Recipient {
 
   /** Ends its watches for good. What is queued is still written. */
   public void end() {
+    if (touch != null) {
+      touch.end();
+    }
     watches.endAll();
     if (seat != Seats.NONE) {
       lane.seats.leave(seat);
@@ -268,7 +301,7 @@ public final class Screen extends Recipient {
       plan(Priority.IN_ORDER);
     }
     if (joined != null) {
-      endJoinedWrite(queued);
+      endJoinedWrite(joined, queued);
     }
     return outlet.end();
   }
@@ -291,9 +324,12 @@ public final class Screen extends Recipient {
     }
   }
 
-  private void endJoinedWrite(int queued) {
+  private void endJoinedWrite(String sale, int queued) {
     lane.unchanged.tell(lane.buffer);
     lane.movedClocks.tell(lane.buffer);
+    if (touch != null) {
+      touch.tell(sale, dueCount == 0);
+    }
     if (joinId != null && lane.buffer.size() > queued) {
       if (lane.suspends.isSureOfTime()) {
         append(lane.pongs.frame(joinId, watches.sales()));
@@ -317,6 +353,10 @@ public final class Screen extends Recipient {
       return;
     }
     boolean stale = feed.isStaleFor(watch);
+    boolean isToldOfSale = stale && isToldOfSale(feed);
+    if (isToldOfSale) {
+      noteStale();
+    }
     if (watch.toldStale && !stale) {
       watch.toldStale = false;
       watch.shown = 0;
@@ -325,11 +365,11 @@ public final class Screen extends Recipient {
     LotView view = feed.view();
     if (view != null && feed.isConfirmedFor(watch) && view.getVersion() >= floor(watch, view)) {
       watch.expectant = false;
-      watch.tell(view, stale);
+      watch.tell(view, stale && !isToldOfSale);
     } else if (view == null && feed.followsSale() && feed.isConfirmedFor(watch) && !stale) {
       showNoLot(watch);
     }
-    if (stale && watch.visible && !watch.toldStale && !feed.followsEditions()) {
+    if (stale && !isToldOfSale && watch.visible && !watch.toldStale && !feed.followsEditions()) {
       append(PublicMessages.stale(feed.topic));
       watch.toldStale = true;
     }
@@ -384,14 +424,17 @@ public final class Screen extends Recipient {
    */
   int showJoined(Feed feed, LotView view, int shape, long held, long behind) {
     Renderings state = feed.renderings;
-    if (shape == state.shape(view)) {
+    if (takesClocks && feed.clockRun.covers(behind)) {
+      lane.movedClocks.add(feed.clockRun.versionBefore(behind), view, lane.buffer);
+      return shape;
+    } else if (takesClocks && feed.clockRun.includes(held)) {
+      lane.movedClocks.add(held, view, lane.buffer);
+      return shape;
+    } else if (shape == state.shape(view)) {
       append(state.update(view));
       quietRounds = 0;
     } else if (held == view.getVersion()) {
       lane.unchanged.add(view.getLot());
-      return shape;
-    } else if (takesClocks && feed.clockRun.covers(behind)) {
-      lane.movedClocks.add(feed.clockRun.versionBefore(behind), view, lane.buffer);
       return shape;
     } else {
       append(state.withRef(view));

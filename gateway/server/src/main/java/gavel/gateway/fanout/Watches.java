@@ -156,6 +156,22 @@ public final class Watches {
     }
   }
 
+  /** The feed of a lot of this sale that is shown and stale, if there is one. */
+  @Nullable Feed firstStale(String sale) {
+    Feed plain = screen.plain.firstStale(sale);
+    if (plain != null) {
+      return plain;
+    }
+    for (Watch watch : byTopic.values()) {
+      Feed feed = watch.feed;
+      boolean isShown = watch.visible && !feed.followsEditions();
+      if (isShown && feed.isStaleFor(watch) && feed.topic.getSale().equals(sale)) {
+        return feed;
+      }
+    }
+    return null;
+  }
+
   boolean anyVisible() {
     return visible > 0;
   }
@@ -192,7 +208,7 @@ public final class Watches {
     if (watch != null ? watch.visible : feed != null && screen.plain.slotOf(feed) >= 0) {
       return false;
     }
-    if (watch == null && feed != null && startsPlain && canBePlain(feed) && feed.isInTouch()) {
+    if (watch == null && feed != null && startsPlain && canBePlain(feed)) {
       countVisible();
       screen.plain.start(lane.feeds.acquire(feed), heldVersion);
       feed.hadSignedInWatch |= signedIn;
@@ -215,7 +231,9 @@ public final class Watches {
   }
 
   void end(Watch watch) {
-    visible -= watch.visible ? 1 : 0;
+    if (watch.visible) {
+      countHidden();
+    }
     watch.ended = true;
     watch.unpark();
     byTopic.remove(watch.feed.topic);
@@ -280,7 +298,7 @@ public final class Watches {
 
   private void endPlain(Feed feed) {
     screen.plain.remove(screen.plain.slotOf(feed));
-    visible--;
+    countHidden();
     sales = null;
     lane.feeds.release(feed);
   }
@@ -324,8 +342,13 @@ public final class Watches {
     visible++;
   }
 
-  private void hide(Watch watch) {
+  private void countHidden() {
     visible--;
+    screen.noteHidden();
+  }
+
+  private void hide(Watch watch) {
+    countHidden();
     watch.visible = false;
   }
 

@@ -218,6 +218,9 @@ public final class Session {
     if (connection.place().binding.knowsClocks()) {
       screen.allowClocks();
     }
+    if (connection.place().binding.knowsTouch()) {
+      screen.allowTouch();
+    }
     if (message.has("token")) {
       try {
         authenticate(message);
