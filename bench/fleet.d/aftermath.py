@@ -99,11 +99,11 @@ def listening_after(samples: list[Figures]) -> float | None:
     return closed[-1] + STEP_SECONDS if closed else None
 
 
-def joined_after(turnover: list[dict[str, str]], fault_ms: float, share: float) -> list[float]:
-    """For each server, when that share of the pages which came to it had joined."""
+def current_after(turnover: list[dict[str, str]], fault_ms: float, share: float) -> list[float]:
+    """For each server, when that share of the pages which came to it were current."""
     joins: dict[str, list[float]] = defaultdict(list)
     for row in turnover:
-        if row["kind"] == "joined" and int(row["ms"]) > fault_ms:
+        if row["kind"] == "current_again" and int(row["ms"]) > fault_ms:
             joins[row["server"]] += [(int(row["ms"]) - fault_ms) / 1000] * int(row["watchers"])
     return [sorted(times)[int(share * (len(times) - 1))] for times in joins.values()]
 
@@ -121,7 +121,7 @@ def tables(
         for role in ("gateways", "broadcasters")
     }
     for name, share in (("first", 0), ("median", 0.5), ("99th in 100", 0.99), ("last", 1)):
-        phases[f"A server's {name} returning page has joined"] = joined_after(
+        phases[f"A server's {name} returning page is current"] = current_after(
             turnover, fault_ms, share
         )
     rows = [[name, *half_most_all(times, 1)] for name, times in phases.items() if times]

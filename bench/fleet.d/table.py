@@ -112,7 +112,7 @@ def readers(phases: Phases, evening: Evening) -> str:
 
 
 def losses(turnover: list[dict[str, str]]) -> str:
-    lost = [row for row in turnover if row["kind"] != "joined"]
+    lost = [row for row in turnover if row["kind"] in ("disconnected", "heard_nothing")]
     text = ""
     for row in lost:
         row["second"] = str(int(row["ms"]) // 1000)

@@ -98,13 +98,13 @@ public final class MachineTables {
         times.millis(99));
   }
 
-  /** Joins name no worker, or a million would make as many rows. */
+  /** Only losses name a worker, or a million joins would make as many rows. */
   private Stream<String> turnover() {
     record Row(long at, int server, String worker, Turnover.Kind kind) {}
     Map<Row, Integer> counts = new HashMap<>();
     for (Trace trace : recording.traces()) {
       for (Turnover each : trace.turnover()) {
-        String worker = each.kind() == Turnover.Kind.JOINED ? "" : trace.share().name();
+        String worker = each.kind().isLoss() ? trace.share().name() : "";
         var row = new Row(each.at() / 1000, each.server(), worker, each.kind());
         counts.merge(row, each.watchers(), Integer::sum);
       }

@@ -168,8 +168,13 @@ public record Trace(
     /** What happened to them. */
     public enum Kind {
       JOINED,
+      CURRENT_AGAIN,
       DISCONNECTED,
-      HEARD_NOTHING
+      HEARD_NOTHING;
+
+      public boolean isLoss() {
+        return this == DISCONNECTED || this == HEARD_NOTHING;
+      }
     }
   }
 

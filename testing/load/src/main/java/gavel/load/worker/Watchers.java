@@ -284,6 +284,7 @@ final class Watchers implements Crowd {
         recoveringPages -= onPage ? 1 : 0;
         waits.merge(Math.ceilDiv(now - lostAt, 1000), 1, Integer::sum);
         recoveries.add(cohort, lostAt - start, now - start);
+        turnover.add(client.gateway(), Kind.CURRENT_AGAIN, now);
         lostAt = NEVER;
         if (pauseOwed) {
           pauseReading();
