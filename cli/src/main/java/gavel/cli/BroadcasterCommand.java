@@ -2,6 +2,7 @@ package gavel.cli;
 
 import gavel.gateway.admission.Limits;
 import gavel.gateway.broadcaster.Broadcaster;
+import gavel.gateway.broadcaster.Port;
 import gavel.gateway.config.GatewayConfig;
 import java.io.IOException;
 import java.util.List;
@@ -21,7 +22,10 @@ final class BroadcasterCommand implements Callable<Integer> {
     Limits usual = Limits.DEFAULT;
     Limits limits =
         usual.withCapacity(front.connections(), usual.requestsPerSecond(), usual.bidsPerSecond());
-    GatewayConfig config = front.prepare(limits, new SignInOptions(), false, List.of(), null);
-    return NodeOptions.serve(config.name(), config.listen(), Broadcaster.start(config));
+    Ports.requireFree(front.listen);
+    try (Port port = Port.open(front.listen, limits)) {
+      GatewayConfig config = front.prepare(limits, new SignInOptions(), false, List.of(), null);
+      return NodeOptions.serve(config.name(), config.listen(), Broadcaster.start(config, port));
+    }
   }
 }

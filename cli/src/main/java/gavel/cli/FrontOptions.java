@@ -191,7 +191,6 @@ final class FrontOptions {
             limits,
             balancer(),
             photographs);
-    Ports.requireFree(listen);
     return config;
   }
 

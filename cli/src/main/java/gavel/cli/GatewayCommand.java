@@ -72,6 +72,7 @@ final class GatewayCommand implements Callable<Integer> {
     Limits limits =
         Limits.DEFAULT.with(
             front.connections(), requestRate, bidRate, Duration.ofSeconds(idleSeconds));
+    Ports.requireFree(front.listen);
     GatewayConfig config =
         front.prepare(
             limits,

@@ -8,18 +8,21 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import gavel.gateway.admission.Limits;
 import gavel.gateway.auth.Role;
 import gavel.gateway.broadcaster.Broadcaster;
+import gavel.gateway.broadcaster.Port;
 import gavel.gateway.config.Balancer;
 import gavel.gateway.config.GatewayConfig;
 import gavel.protocol.directory.Answer;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.pkitesting.X509Bundle;
+import io.netty.util.NetUtil;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
@@ -97,6 +100,23 @@ class BroadcasterTest extends GatewayFixture {
     start(Limits.DEFAULT);
     assertThat(statuses(exchange(request.replace("|", "\r\n")))).containsExactly(status);
     expectNothing(stream());
+  }
+
+  @Test
+  void moreThanTheKernelHoldsMayDialWhileItStartsAndAreServedOnceItHas() throws IOException {
+    GatewayConfig config = config(1, Limits.DEFAULT, null);
+    Port port = Port.open(config.listen(), config.limits());
+    List<Socket> early = new ArrayList<>();
+    for (int i = 0; i < Math.min(NetUtil.SOMAXCONN, 4_096) + 100; i++) {
+      var socket = new Socket(port.address().getAddress(), port.address().getPort());
+      opened.add(socket);
+      socket.getOutputStream().write(head("GET /healthz HTTP/1.1||"));
+      early.add(socket);
+    }
+    start(config, port);
+    for (Socket socket : early) {
+      assertThat(socket.getInputStream().readNBytes(12)).isEqualTo(head("HTTP/1.1 200"));
+    }
   }
 
   @Test
@@ -402,6 +422,10 @@ class BroadcasterTest extends GatewayFixture {
   }
 
   private void start(GatewayConfig config) throws IOException {
-    broadcaster = Broadcaster.start(config, time::forRequests);
+    start(config, Port.open(config.listen(), config.limits()));
+  }
+
+  private void start(GatewayConfig config, Port port) throws IOException {
+    broadcaster = Broadcaster.start(config, port, time::forRequests);
   }
 }

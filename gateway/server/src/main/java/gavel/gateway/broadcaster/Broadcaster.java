@@ -17,7 +17,6 @@ import gavel.transport.NettyNetwork;
 import gavel.transport.Sockets;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
-import io.netty.channel.epoll.Epoll;
 import io.netty.handler.ssl.OpenSsl;
 import io.netty.util.concurrent.EventExecutor;
 import java.io.IOException;
@@ -45,8 +44,9 @@ public final class Broadcaster implements AutoCloseable {
   private final Listener listener;
   private final InetSocketAddress address;
 
-  private Broadcaster(GatewayConfig config, Function<NettyLoop, Loop> forRequests)
+  private Broadcaster(GatewayConfig config, Port port, Function<NettyLoop, Loop> forRequests)
       throws IOException {
+    address = port.address();
     shared = new Shared(config, () -> lanes.stream().mapToInt(Lane::capacity).sum());
     loops = Sockets.loops("lane", config.lanes());
     try {
@@ -56,29 +56,30 @@ public final class Broadcaster implements AutoCloseable {
       shared.places.onFull(new RollCall(first.loop, shared.places, ask)::request);
       TokenClock.start(first.loop, shared.tokens, first.router, first.api.loop());
       Access.read(shared.tokens, first.router, first.api.loop());
-      listener = new Listener(shared, lanes);
-      address = call(first.loop, () -> listener.listen(config.listen()));
+      listener = call(first.loop, () -> new Listener(shared, lanes, port));
       serveChecks(config.balancer().checks());
       serveChecks(config.balancer().probes());
       Membership.start(shared, lanes);
     } catch (IOException e) {
       release();
+      port.close();
       throw e;
     }
   }
 
-  /** Returns once it is listening, which it does even if no ledger answers. */
-  public static Broadcaster start(GatewayConfig config) throws IOException {
-    return start(config, lane -> lane);
+  /** Returns once it is serving the port, which it does even if no ledger answers. */
+  public static Broadcaster start(GatewayConfig config, Port port) throws IOException {
+    return start(config, port, lane -> lane);
   }
 
   /** For tests, which give each lane's router a clock of their own. */
-  public static Broadcaster start(GatewayConfig config, Function<NettyLoop, Loop> forRequests)
+  public static Broadcaster start(GatewayConfig config, Port port, Function<NettyLoop, Loop> forRequests)
       throws IOException {
-    if (!Epoll.isAvailable() || !OpenSsl.isAvailable()) {
-      throw new IOException("a broadcaster needs Linux, on x86-64 or Arm; run a gateway instead");
+    if (!OpenSsl.isAvailable()) {
+      port.close();
+      throw Port.needsLinux();
     }
-    return new Broadcaster(config, forRequests);
+    return new Broadcaster(config, port, forRequests);
   }
 
   public InetSocketAddress address() {
@@ -152,7 +153,7 @@ public final class Broadcaster implements AutoCloseable {
     lanes.forEach(lane -> checks.put(lane.loop.eventLoop(), lane.routes));
     var bound = CheckPort.bootstrap(loops, checks, _ -> {}).bind(at).awaitUninterruptibly();
     if (!bound.isSuccess()) {
-      throw Listener.cannotListen(at, bound.cause());
+      throw Port.cannotListen(at, bound.cause());
     }
   }
 

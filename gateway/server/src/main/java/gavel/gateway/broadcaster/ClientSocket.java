@@ -333,7 +333,7 @@ final class ClientSocket extends QueuedOutlet implements EpollIoHandle {
     unsent = NONE;
     dropQueued();
     registration.cancel();
-    Listener.closeQuietly(socket);
+    Port.closeQuietly(socket);
     if (tls != null) {
       tls.free();
       tls = null;

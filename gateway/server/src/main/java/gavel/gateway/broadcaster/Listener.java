@@ -5,12 +5,8 @@ import io.netty.channel.IoRegistration;
 import io.netty.channel.epoll.EpollIoHandle;
 import io.netty.channel.epoll.EpollIoOps;
 import io.netty.channel.unix.FileDescriptor;
-import io.netty.channel.unix.NativeInetAddress;
-import io.netty.channel.unix.Socket;
 import java.io.IOException;
-import java.net.InetSocketAddress;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -18,63 +14,32 @@ import org.slf4j.LoggerFactory;
 final class Listener implements EpollIoHandle {
   private static final Logger LOG = LoggerFactory.getLogger(Listener.class);
 
-  private static final int BACKLOG = 65_535;
   private static final int ACCEPTS_A_TURN = 256;
   private static final long RETRY_NANOS = 50_000_000;
 
-  // From <netinet/tcp.h>. Accepted sockets inherit the listener's options.
-  private static final int TCP = 6;
-  private static final int TCP_USER_TIMEOUT = 18;
-  private static final int TCP_NOTSENT_LOWAT = 25;
-
-  /** The kernel cannot merge states, so whatever it holds for a slow reader is out of date. */
-  private static final int UNSENT_BYTES = 16 << 10;
-
   private final Shared shared;
   private final List<Lane> lanes;
+  private final Port port;
 
   /** The lane whose thread it uses. */
   private final Lane home;
 
-  private final Socket socket = Socket.newSocketStream();
-
-  /** Netty puts a peer's address here, after its length. */
-  private final byte[] address = new byte[26];
-
-  private @Nullable IoRegistration registration;
+  private final IoRegistration registration;
   private boolean planned;
 
-  Listener(Shared shared, List<Lane> lanes) {
+  /** Make it on the first lane's thread. */
+  Listener(Shared shared, List<Lane> lanes, Port port) {
     this.shared = shared;
     this.lanes = lanes;
+    this.port = port;
     home = lanes.getFirst();
-  }
-
-  static IOException cannotListen(InetSocketAddress at, Throwable cause) {
-    return new IOException("cannot listen on " + at + ": " + cause.getMessage(), cause);
-  }
-
-  /** Returns the address that it got. */
-  InetSocketAddress listen(InetSocketAddress at) throws IOException {
-    try {
-      socket.setReuseAddress(true);
-      socket.setTcpNoDelay(true);
-      socket.setIntOpt(TCP, TCP_NOTSENT_LOWAT, UNSENT_BYTES);
-      int timeout = Math.toIntExact(shared.limits.idleTimeout().toMillis());
-      socket.setIntOpt(TCP, TCP_USER_TIMEOUT, timeout);
-      socket.bind(at);
-      socket.listen(BACKLOG);
-    } catch (IOException e) {
-      close();
-      throw cannotListen(at, e);
-    }
     registration = home.register(this, EpollIoOps.EPOLLIN.with(EpollIoOps.EPOLLET));
-    return socket.localAddress();
+    plan(0);
   }
 
   @Override
   public FileDescriptor fd() {
-    return socket;
+    return port.socket;
   }
 
   @Override
@@ -84,19 +49,8 @@ final class Listener implements EpollIoHandle {
 
   @Override
   public void close() {
-    if (registration != null) {
-      registration.cancel();
-    }
-    closeQuietly(socket);
-  }
-
-  /** Linux frees the descriptor even if it reports an error. */
-  static void closeQuietly(Socket socket) {
-    try {
-      socket.close();
-    } catch (IOException e) {
-      LOG.debug("a socket closed with an error", e);
-    }
+    registration.cancel();
+    port.close();
   }
 
   private void plan(long delayNanos) {
@@ -111,11 +65,11 @@ final class Listener implements EpollIoHandle {
     planned = false;
     try {
       for (int n = 0; n < ACCEPTS_A_TURN && !shared.isOutOfFiles(); n++) {
-        int descriptor = socket.isOpen() ? socket.accept(address) : -1;
-        if (descriptor < 0) {
+        Port.Accepted next = port.next();
+        if (next == null) {
           return;
         }
-        deal(descriptor, NativeInetAddress.address(address, 1, address[0]));
+        deal(next);
       }
       plan(shared.isOutOfFiles() ? RETRY_NANOS : 0);
     } catch (IOException e) {
@@ -124,13 +78,13 @@ final class Listener implements EpollIoHandle {
     }
   }
 
-  private void deal(int descriptor, InetSocketAddress peer) {
+  private void deal(Port.Accepted connection) {
     Lane emptiest = home;
     for (Lane lane : lanes) {
       emptiest = lane.sockets.get() < emptiest.sockets.get() ? lane : emptiest;
     }
     emptiest.count(1);
     Arrivals arrivals = emptiest.arrivals;
-    emptiest.loop.execute(() -> arrivals.add(descriptor, peer));
+    emptiest.loop.execute(() -> arrivals.add(connection.descriptor(), connection.peer()));
   }
 }
