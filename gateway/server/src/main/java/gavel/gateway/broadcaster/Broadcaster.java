@@ -40,6 +40,7 @@ public final class Broadcaster implements AutoCloseable {
 
   private final Shared shared;
   private final EventLoopGroup loops;
+  private final EventLoopGroup helloLoops;
   private final List<Lane> lanes = new ArrayList<>();
   private final Listener listener;
   private final InetSocketAddress address;
@@ -49,6 +50,7 @@ public final class Broadcaster implements AutoCloseable {
     address = port.address();
     shared = new Shared(config, () -> lanes.stream().mapToInt(Lane::capacity).sum());
     loops = Sockets.loops("lane", config.lanes());
+    helloLoops = Sockets.loops("hellos", config.lanes());
     try {
       startLanes(config, forRequests);
       Lane first = lanes.getFirst();
@@ -73,8 +75,8 @@ public final class Broadcaster implements AutoCloseable {
   }
 
   /** For tests, which give each lane's router a clock of their own. */
-  public static Broadcaster start(GatewayConfig config, Port port, Function<NettyLoop, Loop> forRequests)
-      throws IOException {
+  public static Broadcaster start(
+      GatewayConfig config, Port port, Function<NettyLoop, Loop> forRequests) throws IOException {
     if (!OpenSsl.isAvailable()) {
       port.close();
       throw Port.needsLinux();
@@ -139,7 +141,12 @@ public final class Broadcaster implements AutoCloseable {
             var router =
                 new Router(
                     requests, network, config.ledgers(), id, Cell.ofBroadcaster(config.cell()));
-            return new Lane(shared, loop, shared.api.lane(router, requests), sweep);
+            return new Lane(
+                shared,
+                loop,
+                new NettyLoop(helloLoops.next()),
+                shared.api.lane(router, requests),
+                sweep);
           };
       lanes.add(call(loop, make));
     }
@@ -171,6 +178,7 @@ public final class Broadcaster implements AutoCloseable {
 
   private void release() {
     loops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+    helloLoops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
     shared.api.close();
   }
 }

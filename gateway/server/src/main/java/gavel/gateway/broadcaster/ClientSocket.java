@@ -1,6 +1,7 @@
 package gavel.gateway.broadcaster;
 
 import gavel.gateway.RemoteEnd;
+import gavel.gateway.broadcaster.Hellos.Hello;
 import gavel.gateway.config.Balancer;
 import gavel.gateway.fanout.QueuedOutlet;
 import gavel.transport.SocketTimes;
@@ -11,12 +12,10 @@ import io.netty.channel.epoll.EpollIoHandle;
 import io.netty.channel.epoll.EpollIoOps;
 import io.netty.channel.unix.FileDescriptor;
 import io.netty.channel.unix.Socket;
-import io.netty.handler.ssl.SslContext;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.channels.NotYetConnectedException;
 import java.util.Arrays;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
@@ -49,8 +48,11 @@ final class ClientSocket extends QueuedOutlet implements EpollIoHandle {
   private final IoRegistration registration;
   private final int addressHash;
 
-  /** Null until its first input, once it is closed, and on a port that has no TLS. */
+  /** Null until its first hello is back, once it is closed, and on a port that has no TLS. */
   private @Nullable Tls tls;
+
+  /** While {@link Hellos} has it, with the connection's TLS. Nothing is read meanwhile. */
+  private @Nullable Hello hello;
 
   /** Until a balancer has said whom the connection is from. */
   private @Nullable ProxyHeader proxy;
@@ -58,7 +60,8 @@ final class ClientSocket extends QueuedOutlet implements EpollIoHandle {
   private Protocol protocol;
   private byte[] unsent = NONE;
   private byte[] unread = NONE;
-  private boolean isNew = true;
+  private boolean hasSpoken;
+  private boolean awaitsHello;
   private boolean blocked;
   private boolean inBatch;
   private boolean readable;
@@ -70,6 +73,7 @@ final class ClientSocket extends QueuedOutlet implements EpollIoHandle {
     this.lane = lane;
     this.socket = socket;
     buffers = lane.buffers;
+    awaitsHello = lane.shared.config.tls() != null;
     addressHash = address.getAddress().hashCode();
     Balancer balancer = lane.shared.config.balancer();
     var peer = new RemoteEnd(balancer, address);
@@ -88,9 +92,9 @@ final class ClientSocket extends QueuedOutlet implements EpollIoHandle {
     return addressHash;
   }
 
-  /** Whether its next input is its first, which costs a handshake. */
+  /** Whether it has yet to be answered at all. */
   boolean isNew() {
-    return isNew;
+    return !hasSpoken || awaitsHello;
   }
 
   /** Its stream, if that may bid. */
@@ -106,9 +110,8 @@ final class ClientSocket extends QueuedOutlet implements EpollIoHandle {
   public void handle(IoRegistration unused, IoEvent event) {
     EpollIoOps ready = ((EpollIoEvent) event).ops();
     hungUp |= ready.contains(EpollIoOps.EPOLLRDHUP) || ready.contains(EpollIoOps.EPOLLERR);
-    if (ready.contains(EpollIoOps.EPOLLERR)
-        || (hungUp && (paused || (isNew && lane.shared.config.tls() != null)))) {
-      // A page dials several times in a crowd, and must not cost a handshake for each.
+    if (ready.contains(EpollIoOps.EPOLLERR) || (hungUp && (paused || awaitsHello))) {
+      // A dial that was given up must not cost a handshake.
       closeLater();
       return;
     }
@@ -132,13 +135,17 @@ final class ClientSocket extends QueuedOutlet implements EpollIoHandle {
   }
 
   private void askForTurn() {
-    if (readable && !paused && !closed) {
+    if (mayRead()) {
       lane.input.add(this);
     }
   }
 
+  private boolean mayRead() {
+    return readable && !paused && !closed && hello == null;
+  }
+
   void read() {
-    if (!readable || paused || closed) {
+    if (!mayRead()) {
       return;
     }
     try {
@@ -168,11 +175,15 @@ final class ClientSocket extends QueuedOutlet implements EpollIoHandle {
       proxy.release();
       proxy = null;
     }
-    if (isNew) {
-      isNew = false;
+    if (!hasSpoken) {
+      hasSpoken = true;
       lane.arrivals.greeted(this);
-      Supplier<SslContext> certificates = lane.shared.config.tls();
-      tls = certificates == null ? null : new Tls(certificates.get());
+    }
+    if (awaitsHello) {
+      hello = new Hello(tls, received.copy(), this::helloAnswered);
+      tls = null;
+      lane.input.hellos.add(hello);
+      return true;
     }
     Bytes opened = received;
     boolean goesOn = true;
@@ -190,6 +201,21 @@ final class ClientSocket extends QueuedOutlet implements EpollIoHandle {
       protocol.heldBytesChanged();
     }
     return goesOn;
+  }
+
+  private void helloAnswered(Hello answered) {
+    hello = null;
+    tls = answered.tls;
+    awaitsHello = answered.reply().length == 0;
+    buffers.sealed.add(answered.reply());
+    transmitSealed();
+    if (closed) {
+      freeTls();
+    } else if (answered.goesOn) {
+      askForTurn();
+    } else {
+      close();
+    }
   }
 
   long quietFor() {
@@ -334,15 +360,22 @@ final class ClientSocket extends QueuedOutlet implements EpollIoHandle {
     dropQueued();
     registration.cancel();
     Port.closeQuietly(socket);
-    if (tls != null) {
-      tls.free();
-      tls = null;
+    if (hello != null) {
+      hello.isWithdrawn = true;
     }
+    freeTls();
     if (proxy != null) {
       proxy.release();
     }
     protocol.closed();
     lane.arrivals.remove(this);
     lane.count(-1);
+  }
+
+  private void freeTls() {
+    if (tls != null) {
+      tls.free();
+      tls = null;
+    }
   }
 }

@@ -8,6 +8,7 @@ import gavel.routing.Share;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 
 /**
  * Reads the sockets in short slices, so that no input holds up the sweep or the links. Streams that
@@ -28,6 +29,8 @@ final class Input implements Pressure {
   /** One poll reports at least 4,096 sockets, and each that is full doubles the next. */
   private static final int POLLS_TO_SEE_ALL = 3;
 
+  final Hellos hellos;
+
   private final Loop loop;
   private final Intake intake;
   private final BooleanSupplier shut;
@@ -42,7 +45,13 @@ final class Input implements Pressure {
   private long crowdUntil;
 
   /** All input waits while {@code shut} holds, which it must not do for long. */
-  Input(Loop loop, Intake intake, BooleanSupplier shut, BooleanSupplier sweepIsBehind) {
+  Input(
+      Loop loop,
+      Intake intake,
+      Function<Runnable, Hellos> hellos,
+      BooleanSupplier shut,
+      BooleanSupplier sweepIsBehind) {
+    this.hellos = hellos.apply(this::plan);
     this.loop = loop;
     this.intake = intake;
     this.shut = shut;
@@ -78,7 +87,7 @@ final class Input implements Pressure {
   }
 
   private boolean areOthersDue() {
-    return batches.isDue(known.size() + newcomers.size());
+    return batches.isDue(known.size() + (hellos.hasRoom() ? newcomers.size() : 0));
   }
 
   /** Runs a task once every stream that may bid, and now has input, is in line, read or paused. */
@@ -117,12 +126,15 @@ final class Input implements Pressure {
     boolean isRush = rush.isOn(newcomers.size(), start);
     long slice = isRush ? RUSH_SLICE_NANOS : SLICE_NANOS;
     // One newcomer is let in however much the others say.
-    ClientSocket next = newcomers.isEmpty() ? known.poll() : newcomers.poll();
-    while (next != null) {
-      read(next);
-      boolean hasTime = loop.nanos() - start < slice;
-      next = !hasTime ? null : known.isEmpty() ? newcomers.poll() : known.poll();
+    readNewcomer();
+    while (loop.nanos() - start < slice) {
+      if (!known.isEmpty()) {
+        read(known.remove());
+      } else if (!readNewcomer()) {
+        break;
+      }
     }
+    hellos.flush();
     if (isRush) {
       rush.spend(loop.nanos() - start);
     } else {
@@ -132,6 +144,14 @@ final class Input implements Pressure {
       rush.end();
       batches.allRead();
     }
+  }
+
+  private boolean readNewcomer() {
+    boolean isDue = !newcomers.isEmpty() && hellos.hasRoom();
+    if (isDue) {
+      read(newcomers.remove());
+    }
+    return isDue;
   }
 
   private static void read(ClientSocket socket) {

@@ -7,6 +7,7 @@ import gavel.gateway.fanout.LaneBalance;
 import gavel.gateway.fanout.Upstream;
 import gavel.gateway.session.OpenStreams;
 import gavel.gateway.session.Sessions;
+import gavel.ports.Loop;
 import gavel.routing.Router;
 import gavel.transport.NettyLoop;
 import io.netty.channel.IoEventLoop;
@@ -38,7 +39,7 @@ final class Lane {
 
   private boolean stopping;
 
-  Lane(Shared shared, NettyLoop loop, Api.Lane api, LaneBalance.Lane sweep) {
+  Lane(Shared shared, NettyLoop loop, Loop forHellos, Api.Lane api, LaneBalance.Lane sweep) {
     this.shared = shared;
     this.loop = loop;
     this.api = api;
@@ -46,7 +47,11 @@ final class Lane {
     limits = shared.limits;
     input =
         new Input(
-            loop, router.intake(), shared.tokens.revocations()::isInDoubt, this::isSweepBehind);
+            loop,
+            router.intake(),
+            onRoom -> new Hellos(loop::execute, forHellos::execute, shared::certificates, onRoom),
+            shared.tokens.revocations()::isInDoubt,
+            this::isSweepBehind);
     fanout =
         new Fanout(
             loop,

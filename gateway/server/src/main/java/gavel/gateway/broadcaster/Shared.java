@@ -9,7 +9,9 @@ import gavel.gateway.admission.Places;
 import gavel.gateway.api.Api;
 import gavel.gateway.auth.Tokens;
 import gavel.gateway.config.GatewayConfig;
+import io.netty.handler.ssl.SslContext;
 import java.time.InstantSource;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntSupplier;
 
@@ -38,6 +40,11 @@ final class Shared {
     metrics = new Metrics(config, sockets::get, capacity);
     pool = new PoolMetrics(metrics.registry);
     api = new Api(config, tokens, new BidRates(limits.bidsPerSecond(), System::nanoTime), memory);
+  }
+
+  /** Only for a port that has TLS. */
+  SslContext certificates() {
+    return Objects.requireNonNull(config.tls()).get();
   }
 
   boolean isOutOfFiles() {
