@@ -12,7 +12,8 @@ from typing import Any
 
 from layout import BARRIER_PORT, Layout
 
-PATIENCE_SECONDS = 300
+# Longer than a lead and the load tool's own patience together.
+PATIENCE_SECONDS = 900
 CLOCK_PINGS = 10
 # Hundreds of machines that pinged at once would queue, and misjudge their clocks.
 CLOCK_TURN_SECONDS = 0.01
