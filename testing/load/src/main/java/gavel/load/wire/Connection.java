@@ -76,7 +76,7 @@ public abstract class Connection {
 
   private void dial(InetSocketAddress address, int receiveBuffer) {
     SocketChannel channel = channel();
-    tls = reactor.secure(address);
+    tls = reactor.secure(address, this instanceof StreamSocket);
     try {
       if (receiveBuffer > 0) {
         channel.setOption(StandardSocketOptions.SO_RCVBUF, receiveBuffer);
