@@ -36,6 +36,12 @@ public final class Deadlines {
   /** A lane gives up on a request, counted from when it was read. */
   public static final long CALL = ANSWER - STEP - GATEWAY_HEARTBEAT;
 
+  /**
+   * A request that was put off gets this long, however late it is. Decoding it was most of its
+   * cost, so a lane that refused all late requests would stay late, and decide none.
+   */
+  public static final long LEAST_CALL = ANSWER - CALL;
+
   /** A lane gives up on a command whose shard has no owner. */
   public static final long FAILOVER = GAP;
 
@@ -217,6 +223,9 @@ public final class Deadlines {
   /** A lane's door is jammed once a new connection has waited this long for its handshake. */
   public static final long DOOR = STEP;
 
+  /** A connection that may bring a bid is reset, since the bid could not be answered in time. */
+  public static final long TURNED_AWAY = CALL - LEAST_CALL;
+
   /** A crowd that a fault has cut off dials within this time, and never pauses for longer. */
   public static final long RETURN = 10_000;
 
@@ -336,7 +345,7 @@ public final class Deadlines {
     requireRising(DIAL_AFRESH, CONNECT, DEAD_LINK, HANDSHAKE);
     requireRising(LAG, STRAGGLING, SILENCE, UNDECIDED);
     requireRising(RELINK, REVOKE, LAST_WORD);
-    requireRising(DOOR, GAP, RETURN, JAM_ALLOWANCE, LONGEST_RETURN, JAM_PERIOD);
+    requireRising(DOOR, TURNED_AWAY, GAP, RETURN, JAM_ALLOWANCE, LONGEST_RETURN, JAM_PERIOD);
     requireRising(OFFER, REVISIT, IN_USE, VISIT);
     requireRising(REVOCATION_POLL, REVOCATION_CALL, REVOCATION_STALL, REVOCATION);
     requireRising(ARCHIVE_GATHER, IDLE_ENTRY, ARCHIVE_IDLE);

@@ -13,12 +13,6 @@ import org.jspecify.annotations.Nullable;
  * that it has put aside, and any that may lie in input that it has yet to read or decode.
  */
 public final class Intake {
-  /**
-   * A request that was put off gets this long, however late it is. Decoding it was most of its
-   * cost, so a lane that refused all late requests would stay late, and decide none.
-   */
-  private static final long LEAST_TIMEOUT_MILLIS = Deadlines.ANSWER - Deadlines.CALL;
-
   /** What is known of when a client's input came. Times are the loop's. */
   public interface Connection {
     /** The earliest that the client can have connected. */
@@ -29,6 +23,11 @@ public final class Intake {
 
     /** For at least how long nothing more has come. It is asked only while the lane lags. */
     long quietFor();
+
+    /** How long the request in hand waited for a handshake, which counts against its deadline. */
+    default long waitedAtDoor() {
+      return 0;
+    }
 
     default Share share() {
       return Share.UNKNOWN;
@@ -176,7 +175,7 @@ public final class Intake {
       resumed = reading;
       deferred = this;
       try {
-        since(Math.max(began, loop.millis() + LEAST_TIMEOUT_MILLIS - Deadlines.CALL), step);
+        since(Long.MAX_VALUE, step);
       } finally {
         resumed = null;
         deferred = null;
@@ -242,7 +241,12 @@ public final class Intake {
 
   /** That of the request in hand. */
   Share share() {
-    return shareOf(deferred == null ? connection : deferred.source);
+    Connection source = source();
+    return source == null ? Share.UNKNOWN : source.share();
+  }
+
+  private @Nullable Connection source() {
+    return deferred == null ? connection : deferred.source;
   }
 
   /** Call often while new connections queue for handshakes, with the longest of their waits. */
@@ -257,13 +261,12 @@ public final class Intake {
     return loop.millis() < doorJammedUntil;
   }
 
-  private static Share shareOf(@Nullable Connection connection) {
-    return connection == null ? Share.UNKNOWN : connection.share();
-  }
-
-  /** When the request in hand was read. */
+  /** When the deadline of the request in hand began to run. */
   long cameAt() {
-    return Math.min(cameAt, loop.millis());
+    long now = loop.millis();
+    return cameAt != Long.MAX_VALUE
+        ? Math.min(cameAt, now)
+        : now - Math.min(queuedFor(), Deadlines.CALL - Deadlines.LEAST_CALL);
   }
 
   void since(long requestCameAt, Runnable step) {
@@ -278,7 +281,9 @@ public final class Intake {
 
   /** How long the lane put off the request in hand. */
   long queuedFor() {
-    return deferred == null ? 0 : loop.millis() - deferred.began;
+    Connection source = source();
+    long atDoor = source == null ? 0 : source.waitedAtDoor();
+    return atDoor + (deferred == null ? 0 : loop.millis() - deferred.began);
   }
 
   /** Sets what runs a task, on this loop, once the lane has read whatever is now in its sockets. */

@@ -186,6 +186,18 @@ class CreditRoutingTest extends RouterFixture {
   }
 
   @Test
+  void aDeadlineCountsTheWaitForAHandshake() {
+    record Waited(long openedAt, long acceptedAt, long quietFor, long waitedAtDoor)
+        implements Intake.Connection {}
+    router.intake().swapConnection(new Waited(0, 0, 0, 1000));
+    bids("hot", "ann", 1);
+    cluster.pass(Deadlines.CALL - 1000 - 50);
+    assertThat(heard).isEmpty();
+    cluster.pass(100);
+    assertThat(heard).containsExactly("OUTCOME_UNKNOWN");
+  }
+
+  @Test
   void aRequestThatWasPutOffPastItsDeadlineStillHasTimeToBeDecided() {
     Intake.Deferral input = router.intake().defer(null);
     cluster.pass(Deadlines.CALL);

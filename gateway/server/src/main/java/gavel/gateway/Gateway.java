@@ -6,6 +6,7 @@ import gavel.gateway.admission.BodyRoom;
 import gavel.gateway.admission.Capacity;
 import gavel.gateway.admission.Client;
 import gavel.gateway.admission.ClientMemory;
+import gavel.gateway.admission.Inlet;
 import gavel.gateway.admission.InputScheduler;
 import gavel.gateway.admission.Limits;
 import gavel.gateway.admission.Newcomer;
@@ -336,7 +337,6 @@ public final class Gateway implements AutoCloseable {
                 door.pipeline().addLast(accepting);
               }
             })
-        .childOption(ChannelOption.AUTO_READ, tls == null)
         .childOption(ChannelOption.TCP_NODELAY, true)
         .childOption(
             ChannelOption.RECVBUF_ALLOCATOR,
@@ -365,11 +365,13 @@ public final class Gateway implements AutoCloseable {
     if (tls == null) {
       admit(lane, channel);
     } else {
-      channel.pipeline().addLast(new Newcomer(lane.scheduler(), () -> admit(lane, channel)));
+      channel
+          .pipeline()
+          .addLast(new Newcomer(lane.scheduler(), channel, () -> admit(lane, channel)));
     }
   }
 
-  private void admit(Lane lane, SocketChannel channel) {
+  private Inlet admit(Lane lane, SocketChannel channel) {
     connections.incrementAndGet();
     Places.Place place =
         places.enter(
@@ -397,5 +399,6 @@ public final class Gateway implements AutoCloseable {
         .addLast("codec", new HttpServerCodec(HttpHeads.limits(), HttpConnection.MAX_EARLY_PARTS))
         .addLast("http", http);
     http.inlet.want(true);
+    return http.inlet;
   }
 }

@@ -450,6 +450,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Inlet
     if (status == 201 && (current == null || Api.isBid(current))) {
       place.hadReceipt();
     }
+    if (current == null || !current.method().equals(HttpMethod.OPTIONS)) {
+      inlet.forgetDoor();
+    }
     overtaking.answered(current);
     current = null;
     failing |= status == HttpResponseStatus.SERVICE_UNAVAILABLE.code();

@@ -114,6 +114,7 @@ public final class Inlet extends ChannelDuplexHandler implements Intake.Connecti
   private @Nullable ChannelHandlerContext context;
   private Reader reader;
   private long openedAt = Long.MIN_VALUE;
+  private long waitedAtDoor;
   private int heldBytes;
 
   /** A read that holds no bid, and waits ahead of any chunk. */
@@ -149,8 +150,21 @@ public final class Inlet extends ChannelDuplexHandler implements Intake.Connecti
     visitedAt = acceptedAt - REST_MILLIS;
   }
 
+  /** Passes on the input that a newcomer sent while it waited at the door for so long. */
+  void greet(ByteBuf hello, long waitedMillis) {
+    waitedAtDoor = waitedMillis;
+    context().fireChannelRead(hello);
+    context().fireChannelReadComplete();
+  }
+
+  /** Call once the request for which the client connected has had its answer. */
+  public void forgetDoor() {
+    waitedAtDoor = 0;
+  }
+
   /** Gives the connection another use. */
   public void handTo(Reader next) {
+    forgetDoor();
     reader = next;
     want(true);
   }
@@ -210,6 +224,12 @@ public final class Inlet extends ChannelDuplexHandler implements Intake.Connecti
   @Override
   public long acceptedAt() {
     return acceptedAt;
+  }
+
+  @Override
+  public long waitedAtDoor() {
+    // A request that comes long after the handshake did not wait for it.
+    return scheduler.loop.millis() - acceptedAt < Deadlines.ANSWER ? waitedAtDoor : 0;
   }
 
   @Override

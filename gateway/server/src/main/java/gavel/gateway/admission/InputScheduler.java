@@ -7,10 +7,8 @@ import gavel.transport.SocketTimes;
 import io.netty.channel.Channel;
 import java.util.ArrayDeque;
 import java.util.EnumMap;
-import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Queue;
-import java.util.SequencedMap;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 
@@ -29,7 +27,7 @@ public final class InputScheduler implements Pressure {
 
     /** Quiet anonymous streams and other HTTP connections, any of which may yet bring a bid. */
     ARRIVALS(4),
-    /** The first step of TLS, which is most of a newcomer's cost. No close waits for these. */
+    /** The parts of TLS hellos that the {@link Door} did not see. No close waits for these. */
     HELLOS(2),
     /** Uploads, and streams that are ahead of their rate. No close waits for these. */
     BACKGROUND(2);
@@ -55,11 +53,6 @@ public final class InputScheduler implements Pressure {
 
   private static final long SHUT_TURN_NANOS = 5_000_000;
 
-  private static final int NEWCOMERS_A_TURN = 4;
-
-  /** While earlier arrivals wait, and so hold closes back. */
-  private static final int ASSURED_NEWCOMERS_A_TURN = 2;
-
   /** Those of a full gateway are mostly refused, so its own clients get the turns between. */
   private static final int TURNS_AN_ENTRY_WHEN_FULL = 16;
 
@@ -71,17 +64,15 @@ public final class InputScheduler implements Pressure {
 
   private record Reminder(long turn, Runnable task) {}
 
-  private record Waiting(long since, Runnable admit) {}
-
   final Loop loop;
   final Intake intake;
+  final Door door;
   final Function<Channel, SocketTimes> socketTimes;
 
   private final Map<Rank, Line<Inlet>> lines = new EnumMap<>(Rank.class);
   private final Line<Runnable> errands = new Line<>(Runnable::run);
   private final Queue<Reminder> reminders = new ArrayDeque<>();
   private final Queue<Inlet> chatter = new ArrayDeque<>();
-  private final SequencedMap<Channel, Waiting> newcomers = new LinkedHashMap<>();
   private final Runnable endOfTurn = this::endTurn;
   private BooleanSupplier shut = () -> false;
   private BooleanSupplier full = () -> false;
@@ -96,6 +87,7 @@ public final class InputScheduler implements Pressure {
     this.socketTimes = socketTimes;
     this.loop = loop;
     this.intake = intake;
+    door = new Door(loop);
   }
 
   /** Makes all input wait while the condition holds, which it must not do for long. */
@@ -118,13 +110,8 @@ public final class InputScheduler implements Pressure {
     return loop.millis() < crowdUntil && !full.getAsBoolean();
   }
 
-  /**
-   * Lets a connection in once the lane has time for its handshake. Until then it costs only its
-   * socket, so a client that gives up has wasted little.
-   */
-  public void whenThereIsTimeFor(Channel newcomer, Runnable admit) {
-    newcomers.put(newcomer, new Waiting(loop.millis(), admit));
-    newcomer.closeFuture().addListener(_ -> newcomers.remove(newcomer));
+  void whenThereIsTimeFor(Door.Guest newcomer, boolean mayBringABid) {
+    door.add(newcomer, mayBringABid);
     plan();
   }
 
@@ -204,9 +191,8 @@ public final class InputScheduler implements Pressure {
     while (!reminders.isEmpty() && reminders.element().turn() <= turns) {
       reminders.remove().task().run();
     }
-    if (!newcomers.isEmpty()) {
-      intake.waitedAtDoor(loop.millis() - newcomers.firstEntry().getValue().since());
-    }
+    intake.waitedAtDoor(door.longestWait());
+    door.turnAwayTheLate();
     boolean isShut = shut.getAsBoolean();
     if (!isShut) {
       lines.forEach(this::serve);
@@ -214,7 +200,7 @@ public final class InputScheduler implements Pressure {
       serveChatter();
       admitNewcomers();
     }
-    planned = !reminders.isEmpty() || !chatter.isEmpty() || !newcomers.isEmpty();
+    planned = !reminders.isEmpty() || !chatter.isEmpty() || door.waiting() > 0;
     planned |= !errands.isEmpty();
     for (Line<Inlet> line : lines.values()) {
       planned |= !line.isEmpty();
@@ -244,22 +230,15 @@ public final class InputScheduler implements Pressure {
     chatterNanos = 0;
   }
 
-  /**
-   * The oldest goes, so that each gets in, and then the newest. Those are the least likely to give
-   * up half-way, and a bid on a new connection need not wait for a whole crowd that came before it.
-   */
+  /** Those who have had a handshake go first, since that work is then not wasted. */
   private void admitNewcomers() {
     if (line(Rank.HELLOS).isEmpty()
         && (!full.getAsBoolean() || turns % TURNS_AN_ENTRY_WHEN_FULL == 0)) {
-      int most =
-          line(Rank.ARRIVALS).isEmpty() && errands.isEmpty()
-              ? NEWCOMERS_A_TURN
-              : ASSURED_NEWCOMERS_A_TURN;
-      for (int i = 0; i < most && !newcomers.isEmpty(); i++) {
-        (i == 0 ? newcomers.pollFirstEntry() : newcomers.pollLastEntry()).getValue().admit().run();
-      }
+      long start = loop.nanos();
+      door.letIn(line(Rank.ARRIVALS).isEmpty() && errands.isEmpty() ? Door.NANOS_A_TURN : 0);
+      lowerRanksNanos += loop.nanos() - start;
     }
-    if (newcomers.size() >= (isCrowdArriving() ? CROWD / 10 : CROWD)) {
+    if (door.waiting() >= (isCrowdArriving() ? CROWD / 10 : CROWD)) {
       crowdUntil = loop.millis() + CROWDS_TAIL_MILLIS;
     }
   }

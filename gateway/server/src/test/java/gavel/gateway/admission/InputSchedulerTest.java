@@ -34,6 +34,7 @@ class InputSchedulerTest implements Loop {
 
   private final List<Runnable> tasks = new ArrayList<>();
   private final List<Client> clients = new ArrayList<>();
+  private final List<Guest> entered = new ArrayList<>();
   private final Intake intake = new Intake(this);
   private final InputScheduler scheduler = new InputScheduler(this, intake, SocketTimes::of);
   private long nanos;
@@ -105,6 +106,38 @@ class InputSchedulerTest implements Loop {
     @Override
     public int bytesAVisit() {
       return 256;
+    }
+  }
+
+  private final class Guest implements Door.Guest {
+    final long cameAt = millis();
+    final boolean mayBringABid;
+    final long handshakeMicros;
+    long waited = Long.MAX_VALUE;
+    Runnable onEntry = () -> {};
+
+    Guest(boolean mayBringABid, long handshakeMicros) {
+      this.mayBringABid = mayBringABid;
+      this.handshakeMicros = handshakeMicros;
+      scheduler.whenThereIsTimeFor(this, mayBringABid);
+    }
+
+    @Override
+    public long cameAt() {
+      return cameAt;
+    }
+
+    @Override
+    public void enter() {
+      waited = millis() - cameAt;
+      entered.add(this);
+      nanos += handshakeMicros * 1000;
+      onEntry.run();
+    }
+
+    @Override
+    public void turnAway() {
+      waited = millis() - cameAt;
     }
   }
 
@@ -190,46 +223,61 @@ class InputSchedulerTest implements Loop {
   @ValueSource(ints = {100, 1500})
   void newcomersAreLetInOnlyAsFastAsTheirRequestsAreHandled(int requestBytes) {
     for (int i = 0; i < 2000; i++) {
-      scheduler.whenThereIsTimeFor(
-          new EmbeddedChannel(),
-          () -> {
-            Client client = new Client(Rank.HELLOS).sending(250);
-            client.onRead =
-                () -> {
-                  client.onRead = () -> {};
-                  client.sending(requestBytes).rank = Rank.ARRIVALS;
-                };
-          });
+      new Guest(false, 250).onEntry = () -> new Client(Rank.ARRIVALS).sending(requestBytes);
     }
     while (!tasks.isEmpty() || clients.getLast().socket.isReadable()) {
       turn();
       assertThat(intake.oldest()).isGreaterThan(millis() - Deadlines.SLACK);
     }
-    assertThat(clients).hasSize(2000).allMatch(it -> it.got.size() == 250 + requestBytes);
+    assertThat(clients).hasSize(2000).allMatch(it -> it.got.size() == requestBytes);
   }
 
   @Test
-  void theOldestAndNewestWhoStillWaitGetInDespiteStrangersRequests() {
+  void eachLineAtTheDoorMovesDespiteStrangersRequests() {
     crowd(Rank.ARRIVALS, 500, 2048);
     turn();
-    List<EmbeddedChannel> newcomers = Stream.generate(EmbeddedChannel::new).limit(30).toList();
-    List<EmbeddedChannel> admitted = new ArrayList<>();
-    newcomers.forEach(each -> scheduler.whenThereIsTimeFor(each, () -> admitted.add(each)));
-    newcomers.getFirst().close();
+    List<Guest> streams = guests(30, false, 500);
+    List<Guest> requests = guests(30, true, 500);
+    scheduler.door.forget(streams.getFirst());
     turn();
-    assertThat(admitted).containsExactly(newcomers.get(1), newcomers.getLast());
+    assertThat(entered).containsExactly(requests.getFirst(), streams.get(1));
+  }
+
+  @Test
+  void noBidWaitsForACrowdOfStreamsWhichAllGetInInTheirOrder() {
+    List<Guest> crowd = guests(10_000, false, 1000);
+    for (int second = 1; second <= 5; second++) {
+      idleUntil(second * 1000L);
+      List<Guest> bidders = guests(100, true, 1000);
+      idleUntil(millis() + 250);
+      assertThat(entered).containsAll(bidders);
+    }
+    settle();
+    assertThat(entered).filteredOn(it -> !it.mayBringABid).containsExactlyElementsOf(crowd);
+  }
+
+  @Test
+  void inAJamOfRequestsEachIsLetInOrTurnedAwayInTimeAndStreamsStillGetIn() {
+    List<Guest> streams = guests(2000, false, 1000);
+    List<Guest> requests = new ArrayList<>();
+    while (millis() < 5000) {
+      requests.addAll(guests(40, true, 1000));
+      turn();
+    }
+    assertThat(entered).containsAll(streams);
+    settle();
+    assertThat(requests).allMatch(it -> it.waited <= Deadlines.TURNED_AWAY + 10);
+    assertThat(entered)
+        .filteredOn(it -> it.mayBringABid && it.cameAt > 1000 && it.cameAt < 4000)
+        .hasSizeGreaterThan(1400)
+        .allMatch(it -> it.waited < 20);
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void theDoorIsJammedWhileNewcomersWaitLongAndUntilTheyCanHaveDialledAgain(boolean isSlow) {
-    long handshakeNanos = isSlow ? 10_000_000 : 1_000_000;
-    for (int i = 0; i < 100; i++) {
-      scheduler.whenThereIsTimeFor(new EmbeddedChannel(), () -> nanos += handshakeNanos);
-    }
-    for (int turns = 0; turns < 25; turns++) {
-      turn();
-    }
+    guests(100, false, isSlow ? 10_000 : 1000);
+    settle();
     long inAt = millis();
     idleUntil(inAt + 1500);
     assertThat(intake.isDoorJammed()).isEqualTo(isSlow);
@@ -241,17 +289,14 @@ class InputSchedulerTest implements Loop {
   @ValueSource(booleans = {false, true})
   void aCrowdIsArrivingUntilSoonAfterItIsInButAFullGatewayLetsInFew(boolean full) {
     scheduler.fullWhile(() -> full);
-    List<Long> admittedAt = new ArrayList<>();
-    for (int i = 0; i < 1000; i++) {
-      scheduler.whenThereIsTimeFor(new EmbeddedChannel(), () -> admittedAt.add(millis()));
-    }
+    guests(1000, false, 1000);
     for (int turns = 0; turns < 256; turns++) {
       turn();
     }
-    assertThat(admittedAt).hasSize(full ? 64 : 1000);
-    idleUntil(1500);
-    assertThat(scheduler.isCrowdArriving()).isEqualTo(!full);
+    assertThat(entered).hasSize(full ? 64 : 1000);
     idleUntil(2500);
+    assertThat(scheduler.isCrowdArriving()).isEqualTo(!full);
+    idleUntil(3500);
     assertThat(scheduler.isCrowdArriving()).isFalse();
   }
 
@@ -445,6 +490,10 @@ class InputSchedulerTest implements Loop {
     while (millis() < time) {
       turn();
     }
+  }
+
+  private List<Guest> guests(int count, boolean mayBringABid, long handshakeMicros) {
+    return Stream.generate(() -> new Guest(mayBringABid, handshakeMicros)).limit(count).toList();
   }
 
   private List<Client> crowd(Rank rank, int count, int bytesEach) {
