@@ -26,7 +26,7 @@ Only the last was built. The others were weighed by reading.
 | Count jams only after a fault | A flood with no fault would shut bidders out, and nothing would move |
 | Log pieces while doors are jammed, within two bounds | Chosen |
 
-After a fault any door counts, for two minutes, and the grace grows. With no fault, half of the ways in must be jammed, the gaps are short, and there are 30 s of them in ten minutes.
+After a fault any door counts, for two minutes, and the grace grows. With no fault, half of the ways in must be jammed, the gaps are short, and there are 30 s of them in ten minutes [for each sale](bugs/early-crowd-used-up-the-doors-time.md).
 A crowd that arrives before a sale jams doors too, and a growing grace would then move lots that are a minute away.
 
 The allowance returns all at once. If it trickled back, a flood could buy a gap of 2 s with each 100 ms of it, and hold a lot for ever.
@@ -47,6 +47,17 @@ Each is one run, on a machine that other work kept busy. The restart and the led
 | Both gateways freeze for 3 to 8 s beside a broadcaster: outages not given back whole | 10 of 12 | 0 of 4 |
 | A stranger floods the only gateway with handshakes, with no fault, and does not stop | Not run | The lot's end moves by 27 s, and it closes |
 
+In the simulator every ledger is away for 5 s from 1 s before an end, and the doors are then jammed (`JammedDoorsTest`). The end follows the outage's whole length, so lots close sooner as soon as the crowd returns sooner:
+
+| From the fault until the last long wait at a door | The end moves by |
+|---|---|
+| 8 s | 21.8 s |
+| 12 s | 35.3 s |
+| 20 s | 44.5 s |
+| 40 s | 85.2 s |
+
+That is the outage, and its grace. Both include the 2 s for which a door still counts as jammed, and up to 5 s until the last piece. A jam with no fault that is over 5 s before the end moves nothing.
+
 ## Wrong guesses
 
 - **That joining gaps would mend the outage of every gateway.** One outage in four was still 0.9 s short. Frozen lanes expire some milliseconds apart. The first one's gap made ends final while another still counted as a way in, so the outage seemed to begin there. It now begins when the last way in was last heard.
@@ -55,7 +66,7 @@ Each is one run, on a machine that other work kept busy. The restart and the led
 ## Cost
 
 - After a fault under a crowd, lots close about twice the jam's length later. That is at most about four minutes after the owners' return, and hammers wait for up to two and a half.
-- A stranger who jams half of the gateways can hold lots and hammers for 30 s in each ten minutes, or about a minute in bursts. Each owner has its own allowance, so a change of owner renews it.
+- A stranger who jams half of the gateways can hold a sale's lots and hammers for 30 s in each ten minutes, or about a minute in bursts. Each owner keeps its own account of that, so a change of owner renews it.
 - A lane reads its clock once for each new connection, and in each turn while any waits. A bid's path is unchanged.
 
 ## What remains

@@ -3,6 +3,7 @@ package gavel.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import gavel.ports.Deadlines;
 import gavel.ports.Link;
 import gavel.protocol.auction.Actor;
 import gavel.protocol.auction.Command;
@@ -61,10 +62,22 @@ abstract class ClosingLot {
     at(until, () -> cuts.forEach(cluster.network::mend));
   }
 
+  /** Has new connections wait long for their handshakes, at every gateway that is running. */
+  void jamDoors(long from, long until) {
+    Consumer<Router> jam = router -> router.intake().waitedAtDoor(Deadlines.DOOR);
+    for (long time = from; time <= until; time += 500) {
+      at(time, () -> cluster.gateways.forEach(gateway -> gateway.tell(jam)));
+    }
+  }
+
   /** Opens a lot that ends in 15 s, with both gateways in touch with its owner. */
   void open(long softClose) {
+    open(softClose, 15_000);
+  }
+
+  void open(long softClose, long endsIn) {
     world.run(5000);
-    end = world.time() + 15_000;
+    end = world.time() + endsIn;
     var terms = terms().setSoftCloseMs(softClose);
     var lot = Command.newBuilder();
     lot.getPutLotBuilder().setLot(LOT.id()).setTitle("Vase").setOpening(100).setEndsAt(end);

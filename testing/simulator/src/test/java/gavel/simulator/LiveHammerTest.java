@@ -58,6 +58,13 @@ class LiveHammerTest extends ClosingLot {
   }
 
   @Test
+  void aHammerWaitsForJammedDoorsThoughTheyWereJammedLongBefore() {
+    end += 60_000;
+    jamDoors(-55_000, 5000);
+    assertTheBidComesFirst(bidAt(5000, 1));
+  }
+
+  @Test
   void aHammerWaitsForALaneWithNoLeaseWhoseBiddersUseTheSale() {
     Gateway sick = cluster.gateways.get(1);
     sick.tell(router -> router.onLeaseLost(() -> leaseLostAt = world.time()));

@@ -515,7 +515,7 @@ public record FormatFeatures(
   }
 
   /** Gaps that follow one another are one outage, which has the effect of a single gap. */
-  boolean joinsGaps() {
+  public boolean joinsGaps() {
     return format >= 7;
   }
 

@@ -24,8 +24,10 @@ import gavel.protocol.wire.Reply.Status;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -67,6 +69,7 @@ public final class Finality implements Leases.Host {
   private long strainedAt = NEVER;
   private long hammerWaitedAt = NEVER;
   private boolean isHammerWanting;
+  private Set<String> hammerSales = Set.of();
   private long reviewedAt = NEVER;
   private long reviewedChanges;
   private long reviewedWanted;
@@ -231,10 +234,16 @@ public final class Finality implements Leases.Host {
    * matter.
    *
    * @param hammerAt the time that a hammer is waiting for the watermark to reach, or {@code NEVER}
+   * @param hammering the sales in which one waits
    */
-  public void drive(long hammerAt, boolean hammerWaits) {
+  public void drive(long hammerAt, Set<String> hammering) {
     long now = loop.millis();
-    hammerWaitedAt = hammerWaits ? now : hammerWaitedAt;
+    if (!hammering.isEmpty()) {
+      hammerWaitedAt = now;
+      // A jam at the doors may hold a new hammer that the watermark has already reached.
+      reviewedAt = hammerSales.containsAll(hammering) ? reviewedAt : NEVER;
+    }
+    hammerSales = hammering;
     isHammerWanting = hammerAt != NEVER;
     long end = awaitedEnd();
     long wanted = Math.max(hammerAt, end == NEVER ? NEVER : latestDate(end));
@@ -359,7 +368,9 @@ public final class Finality implements Leases.Host {
       commands.add(LeaseCommands.gap(sale, from, gap.since() + offset()));
     }
     if (table != null && logsLeases) {
-      commands.add(LeaseCommands.table(table));
+      commands.add(
+          LeaseCommands.table(
+              auction.features().joinsGaps() ? table : table.toBuilder().clearFaultAt().build()));
     }
     if (commands.isEmpty()) {
       leases.committed();
@@ -380,6 +391,13 @@ public final class Finality implements Leases.Host {
   @Override
   public List<String> salesDueWithin(long millis) {
     return auction.salesDueBy(clock.now() + millis);
+  }
+
+  @Override
+  public Set<String> salesEndingWithin(long millis) {
+    Set<String> sales = new HashSet<>(hammerSales);
+    sales.addAll(salesDueWithin(millis));
+    return sales;
   }
 
   @Override

@@ -18,6 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * A live lot ends when the clerk hammers or passes it. That end waits for the watermark, and is put
@@ -83,6 +84,10 @@ public final class HammerQueue {
 
   public boolean isHolding() {
     return !held.isEmpty();
+  }
+
+  public Set<String> sales() {
+    return held.isEmpty() ? Set.of() : held.stream().map(Held::sale).collect(Collectors.toSet());
   }
 
   /** The latest end for which watermarks can be had by now, or {@code NEVER}. */

@@ -4,37 +4,60 @@ import static gavel.ledger.leases.LaneReport.NEVER;
 
 import gavel.auction.state.Outage;
 import gavel.ports.Deadlines;
+import gavel.protocol.auction.LeaseTable;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
- * Keeps an outage open while new connections queue for their handshakes. Nothing tells a bidder's
- * from a page's or a stranger's until then, so every sale is owed the time, and it is bounded. See
+ * Keeps lots open while new connections queue for their handshakes. Nothing tells a bidder's from a
+ * page's or a stranger's until then, so any sale may be owed the time, and it is bounded. See
  * journal/one-outage.md.
  */
 final class Doors {
+  /** How long jams without a fault have held a sale, and when they first did. */
+  private record Held(long millis, long since) {}
+
+  private final Leases.Host host;
   private final OwedTime owed;
   private final long ownedAt;
-  private long faultAt = NEVER;
+  private final Map<String, Held> held = new HashMap<>();
+  private long faultAt;
+
+  /** The last fault that the next owner would know of. */
+  private long loggedFaultAt;
 
   /** When the crowd that the fault sent was last queueing. */
   private long crowdAt = NEVER;
 
-  /** How much of the allowance for jams without a fault is used, and when it was begun. */
-  private long spent;
-
-  private long spendingSince = NEVER;
   private long reviewedAt;
 
-  Doors(OwedTime owed, long now) {
+  Doors(Leases.Host host, OwedTime owed, LeaseTable table, long now, long stamp) {
+    this.host = host;
     this.owed = owed;
     ownedAt = now;
     reviewedAt = now;
+    faultAt = table.hasFaultAt() ? table.getFaultAt() - stamp + now : NEVER;
+    loggedFaultAt = faultAt;
   }
 
   /** Notes something that may have cost many clients their connections. */
   void fault(long at) {
     faultAt = Math.max(faultAt, at);
+  }
+
+  /** Whether a jam holds lots open for a fault that the next owner would not know of. */
+  boolean hasUnloggedFault() {
+    return crowdAt >= faultAt && faultAt > loggedFaultAt + Deadlines.GAP;
+  }
+
+  /** Lets the next owner keep lots open for the rest of this fault's time, and no longer. */
+  void describe(LeaseTable.Builder table, Leases.Situation at) {
+    loggedFaultAt = faultAt;
+    if (at.now() < faultAt + Deadlines.LONGEST_RETURN) {
+      table.setFaultAt(faultAt - at.now() + at.stamp());
+    }
   }
 
   /**
@@ -45,24 +68,24 @@ final class Doors {
   void review(Leases.Situation at, List<LaneReport> reports, Collection<TrackedLane> lanes) {
     long now = at.now();
     long elapsed = now - reviewedAt;
+    reviewedAt = now;
     Outage outage = at.outage();
-    boolean isRecent = now < outage.until() + Deadlines.RETURN;
     // The last owner may have handed over in the midst of it.
-    if (isRecent && outage.until() <= ownedAt && outage.until() - outage.since() >= Deadlines.GAP) {
-      fault(outage.until());
+    if (outage.until() <= ownedAt) {
+      crowdAt = Math.max(crowdAt, outage.until());
     }
     fault(outage.ownerBackAt());
-    reviewedAt = now;
     if (!at.hasOpenLots()) {
       return;
     }
     if (isCrowdReturning(now)) {
       if (reports.stream().anyMatch(lane -> lane.isJammed(now))) {
         crowdAt = now;
+        boolean isRecent = now < outage.until() + Deadlines.RETURN;
         owed.turnedAway(Gap.EVERY_SALE, now, isRecent ? outage.since() : at.finalAt());
       }
-    } else if (areMostWaysInJammed(lanes, now) && spend(elapsed, now)) {
-      owed.turnedAway(Gap.EVERY_SALE, now, Gap.JUST_NOW);
+    } else if (areMostWaysInJammed(lanes, now)) {
+      holdEndingSales(elapsed, now);
     }
   }
 
@@ -84,13 +107,18 @@ final class Doors {
     return jammed > 0 && 2 * jammed >= all;
   }
 
-  /** The allowance comes back all at once, since a trickle would be enough to hold a lot open. */
-  private boolean spend(long millis, long now) {
-    if (now >= spendingSince + Deadlines.JAM_PERIOD) {
-      spendingSince = now;
-      spent = 0;
+  /**
+   * Each sale has its own allowance, and uses it only while it is held. That comes back all at
+   * once, since a trickle would be enough to hold a lot open.
+   */
+  private void holdEndingSales(long elapsed, long now) {
+    held.values().removeIf(it -> now >= it.since() + Deadlines.JAM_PERIOD);
+    for (String sale : host.salesEndingWithin(Deadlines.GAP)) {
+      Held before = held.getOrDefault(sale, new Held(0, now));
+      held.put(sale, new Held(before.millis() + elapsed, before.since()));
+      if (before.millis() < Deadlines.JAM_ALLOWANCE) {
+        owed.turnedAway(sale, now, Gap.JUST_NOW);
+      }
     }
-    spent += millis;
-    return spent <= Deadlines.JAM_ALLOWANCE;
   }
 }

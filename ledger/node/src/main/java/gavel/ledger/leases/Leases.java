@@ -57,6 +57,9 @@ public final class Leases {
     /** The sales in which a lot may end so soon. */
     List<String> salesDueWithin(long millis);
 
+    /** Those, and the sales in which a hammer waits. */
+    Set<String> salesEndingWithin(long millis);
+
     /** Whether one of the sale's ends is near enough for bids that are turned away to hold it. */
     boolean isClosing(String sale);
 
@@ -127,7 +130,7 @@ public final class Leases {
    */
   public Leases(Host host, LeaseTable table, long now, long stamp, long finalAt, boolean shut) {
     this.host = host;
-    doors = new Doors(owed, now);
+    doors = new Doors(host, owed, table, now, stamp);
     waysIn = new WaysIn(host, owed, doors, shut, finalAt);
     stragglers = new Stragglers(host, owed);
     ownedAt = now;
@@ -493,9 +496,10 @@ public final class Leases {
     committingGaps = at.hasOpenLots() && !gaps.isEmpty();
     if (committingGaps) {
       recordRefusals(at.stamp());
+      tableChanged |= doors.hasUnloggedFault();
     }
     if (committingGaps || tableChanged) {
-      LeaseTable table = tableChanged ? table() : null;
+      LeaseTable table = tableChanged ? table(at) : null;
       committing = true;
       tableChanged = false;
       host.log(committingGaps ? gaps : List.of(), table);
@@ -514,7 +518,7 @@ public final class Leases {
     }
   }
 
-  private LeaseTable table() {
+  private LeaseTable table(Situation at) {
     LeaseTable.Builder table = LeaseTable.newBuilder().addAllProbations(probations.all());
     for (TrackedLane lane : lanes.values()) {
       if (lane.isLeased()) {
@@ -527,6 +531,7 @@ public final class Leases {
             .setRevoked(lane.lease() == TrackedLane.Lease.REVOKED);
       }
     }
+    doors.describe(table, at);
     return table.build();
   }
 

@@ -67,12 +67,17 @@ final class WaysIn {
       }
     }
     boolean wasShut = shut;
+    // The last owner also seems to have been shut if a jam held its ends, which is no new fault.
+    boolean sawItShut = shut && shutAtHome;
     shut = at.hasOpenLots() && !any;
     if (!wasShut) {
       // Lanes that fall silent together expire in turn, and the first one's gap made ends final.
       shutSince = Math.min(at.finalAt(), openAt);
     } else if (!shut) {
-      reopen(shutSince, at);
+      owed.oweEverySale(shutSince);
+      if (sawItShut) {
+        doors.fault(at.now());
+      }
     }
     openAt = any ? heardAt : Long.MAX_VALUE;
     boolean wasShutAtHome = shutAtHome;
@@ -80,7 +85,8 @@ final class WaysIn {
     if (!wasShutAtHome) {
       shutAtHomeSince = shutSince;
     } else if (!shutAtHome) {
-      reopen(shutAtHomeSince, at);
+      owed.oweEverySale(shutAtHomeSince);
+      doors.fault(at.now());
     }
     if (shutAtHome && !shut) {
       for (String sale : host.salesDueWithin(AHEAD_MILLIS)) {
@@ -89,10 +95,5 @@ final class WaysIn {
         }
       }
     }
-  }
-
-  private void reopen(long since, Leases.Situation at) {
-    owed.oweEverySale(since);
-    doors.fault(at.now());
   }
 }

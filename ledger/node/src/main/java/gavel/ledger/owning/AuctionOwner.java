@@ -244,7 +244,7 @@ public final class AuctionOwner implements Owner {
     doubtFence();
     undecided.expire();
     if (established) {
-      finality.drive(hammers.wanted(), hammers.isHolding());
+      finality.drive(hammers.wanted(), hammers.sales());
     }
     hammers.drive();
     boolean tickWanted = false;

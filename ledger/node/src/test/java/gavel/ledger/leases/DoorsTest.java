@@ -12,7 +12,7 @@ class DoorsTest {
   private final ScriptedShard shard = new ScriptedShard(said::add);
 
   DoorsTest() {
-    play("start a;run 1;open-lots");
+    play("start a;run 1;open-lots;due vases");
   }
 
   @Test
@@ -52,8 +52,29 @@ class DoorsTest {
 
   @Test
   void theNextOwnerKeepsAnOutageOpen() {
-    play("start b c;run 9;logged-outage 6;hand-over;c jams;run 5");
+    play("start b c;run 9;logged-outage 6;b freezes;c jams;run 20;hand-over;run 20");
     assertThat(said.getLast()).contains("since 4.00");
+    assertThat(lastGapAt()).isGreaterThan(45);
+  }
+
+  @Test
+  void theNextOwnerHasOnlyTheRestOfTheFaultsTime() {
+    play("start b c d;run 9;logged-outage 6;b freezes;c jams;run 100;hand-over;run 100");
+    assertThat(lastGapAt()).isBetween(130.0, 137.0);
+  }
+
+  @Test
+  void aJamWithNoLotDueUsesUpNothing() {
+    play("due;a jams;run 60;due vases;run 60");
+    assertThat(lastGapAt()).isBetween(90.0, 93.0);
+  }
+
+  @Test
+  void oneSaleDoesNotUseUpAnothersTime() {
+    play("a jams;run 60;due vases clocks;run 60");
+    assertThat(said.getLast()).contains("a gap for clocks");
+    assertThat(lastGapAt()).isBetween(90.0, 93.0);
+    assertThat(said.stream().filter(line -> line.contains("vases"))).hasSizeBetween(30, 32);
   }
 
   private void play(String script) {

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +29,7 @@ final class ScriptedShard implements Leases.Host {
   private long commitMillis = STEP;
   private long commitAt = Long.MAX_VALUE;
   private long end = NEVER;
+  private Set<String> due = Set.of();
   private boolean open;
   private boolean strained;
   private boolean mayBar = true;
@@ -43,6 +45,7 @@ final class ScriptedShard implements Leases.Host {
       case "run" -> run(millis(rest));
       case "open-lots" -> open = true;
       case "end" -> end = now + Deadlines.SLACK + STEP;
+      case "due" -> due = Set.copyOf(rest);
       case "commits-take" -> commitMillis = millis(rest);
       case "strain" -> strained = true;
       case "format-3" -> mayBar = false;
@@ -114,6 +117,9 @@ final class ScriptedShard implements Leases.Host {
   public void log(List<Gap> gaps, @Nullable LeaseTable table) {
     commitAt = now + commitMillis;
     for (Gap gap : gaps) {
+      if (gap.sale().equals(Gap.EVERY_SALE) && now < outage.until() + Deadlines.RETURN) {
+        outage = new Outage(outage.since(), now, outage.ownerBackAt());
+      }
       say(
           "log a gap for %s, %s",
           gap.sale().equals(Gap.EVERY_SALE) ? "every sale" : gap.sale(),
@@ -142,6 +148,11 @@ final class ScriptedShard implements Leases.Host {
   @Override
   public List<String> salesDueWithin(long millis) {
     return List.of();
+  }
+
+  @Override
+  public Set<String> salesEndingWithin(long millis) {
+    return due;
   }
 
   @Override
@@ -178,7 +189,7 @@ final class ScriptedShard implements Leases.Host {
   }
 
   private static LeaseTable withoutRefusals(LeaseTable table) {
-    LeaseTable.Builder plain = table.toBuilder();
+    LeaseTable.Builder plain = table.toBuilder().clearFaultAt();
     plain.getLeasesBuilderList().forEach(LeaseTable.Lease.Builder::clearRefusalsCountUntil);
     return plain.build();
   }

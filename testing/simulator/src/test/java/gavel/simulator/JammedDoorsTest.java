@@ -1,0 +1,72 @@
+package gavel.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import gavel.ports.Deadlines;
+import gavel.protocol.auction.Result;
+import java.util.List;
+import java.util.Objects;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** How far a crowd that queues for handshakes moves an end, with a fault and without. */
+class JammedDoorsTest extends ClosingLot {
+  JammedDoorsTest() {
+    super(Scenario.calm(3));
+    world.allow(10);
+    open(0, 90_000);
+  }
+
+  @Test
+  void aJamThatIsOverBeforeTheLastSecondsMovesNoEnd() {
+    jamDoors(-70_000, -5000);
+    assertThat(closed().getView().getEndsAt()).isEqualTo(end);
+  }
+
+  @Test
+  void anEarlyCrowdLeavesTheWholeAllowanceForTheEnd() {
+    jamDoors(-70_000, -20_000);
+    jamDoors(-2000, 20_000);
+    List<Result> answers = bidAt(20_000, 0);
+
+    assertThat(closed().getView().getEndsAt() - end).isBetween(22_000L, 26_000L);
+    assertThat(answers).singleElement().matches(Result::hasReceipt);
+  }
+
+  /**
+   * The lot stays open until the crowd is in, and then for as long again, with seconds to spare.
+   */
+  @ParameterizedTest
+  @ValueSource(longs = {8000, 12_000, 20_000, 40_000})
+  void theGraceFollowsTheOutagesLength(long outage) {
+    at(-1000, () -> cluster.machines.forEach(machine -> machine.stop(true)));
+    at(4000, () -> cluster.machines.forEach(Machine::start));
+    jamDoors(4000, outage - 1000);
+
+    long moved = lotAt(150_000).getView().getEndsAt() - end;
+    // A door counts as jammed for 2 s more, and the last piece comes up to 5 s after that.
+    long counted = outage + Deadlines.GAP + Math.min(5000, outage / 3);
+    assertThat(moved).isBetween(2 * outage, 2 * counted);
+  }
+
+  @Test
+  void plannedChangesOfOwnerDoNotRenewTheTimeForAFaultsCrowd() {
+    cutGateways(cluster.machines.stream().map(it -> it.name).toList(), -1000, 3000);
+    jamDoors(0, 330_000);
+    for (long time = 50_000; time < 200_000; time += 50_000) {
+      at(time, this::handOver);
+    }
+
+    // Two minutes, their grace, and the allowance for a jam with no fault.
+    assertThat(lotAt(330_000).getView().getEndsAt() - end).isBetween(260_000L, 290_000L);
+  }
+
+  private void handOver() {
+    Machine machine = owner();
+    Machine.Running running = Objects.requireNonNull(machine.running());
+    running.process().execute(() -> running.node().agent().handOver(() -> {}));
+    world.after(5000, () -> machine.stop(true));
+    world.after(6000, machine::start);
+  }
+}
