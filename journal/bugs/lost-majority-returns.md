@@ -21,4 +21,4 @@ Such a majority settles nothing once it has read the archive. `aMajorityThatAVou
 
 A separate review of that test found a hole. If the survivor owned the shard, it refilled the emptied nodes, and no fence was written. The woken owner saw a history that it lacked, and still gave receipts.
 It now stops too, if a member is silent. It first confirms itself with a quorum, so that an owner that was merely replaced keeps its vote. `ownersThatAVouchNamedAsLostGiveNoReceiptIfTheyWakeBesideTheStore` shows it.
-A bid can still get a receipt before the owner has read the archive.
+One that has just started [reads the archive before it serves](receipt-while-stopping.md#the-rest-receipts-before-the-archive-was-read).

@@ -20,6 +20,27 @@
 
 **Test.** The one that found it, unchanged.
 
-**What remains.** An owner gives receipts until it has read the archive. In those nine runs they came within about 100 ms of its election, which is about what the reading takes. So that test still depends on the reading's winning a race with its bid.
-`ownersThatAVouchNamedAsLostGiveReceiptsUntilTheyReadTheArchive` shows the limit with the store down.
-A new owner beside a silent member could wait for the store. Every failover from a dead node would then wait for it too, and stop while it is down, or keep the hole if the wait had a limit. That was not built, and the operator must still power off whatever a vouch names as lost.
+## The rest: receipts before the archive was read
+
+In those nine runs the receipts came within about 100 ms of the election, which is about what the reading takes. With the store down they went on. So the test rested on a race.
+
+| Option | Verdict |
+|---|---|
+| Every new owner beside a silent member waits for the store | Every failover from a dead node would wait for it, and stop while it is down |
+| The same, with a limit | It keeps the hole |
+| A replica that has just started waits for the store | A crash beside a lost zone, which held a ledger and the store, would stop the shard |
+| It waits only if every voter that it hears has just started too, and one is silent | Chosen |
+
+**Fix.** Each replica starts in doubt (`StartDoubt`), says so in its node's heartbeats, and does not become the owner meanwhile. The doubt ends when it has heard every voter, or one that is not in doubt, or has been proven by a survey.
+Failing that, the leader reads the archive's end. It serves if its log holds that, and otherwise becomes unproven. An operator's `--no-old-disks` ends the doubt too.
+
+**Wrong guess.** The first version looked only for a later epoch. But a survivor that owns the shard refills the emptied nodes in the old one, so the leader must compare its log with the archive's last entry.
+
+**Result.** The test's play gave no receipt on 120 of 120 seeds, a third of them with the store down.
+
+**Cost.** When every ledger restarts and two elect a leader before the third is up, the first receipt waits for the third's heartbeat or one reading of the archive's end. With the third dead and the store down too, they wait for either, or for an operator.
+A failover, a single restart and a reboot wait for nothing new. The rule can only delay an owner, so the model of consensus is unchanged.
+
+**Tests.** In `ArchiveVouchTest`: `ownersThatAVouchNamedAsLostGiveNoReceipt`, `twoThatRestartBesideASilentThirdAndNoStoreWaitForEitherOrAnOperator` and `restartsInTurnBesideADeadLedgerNeedNoStore`.
+
+**What remains.** Lost nodes of which one never stopped, or was put back with its memory, [cannot be told from a working majority](lost-majority-returns.md) until they read the archive. Nor can any in a cluster that has none. `lostOwnersThatServedOnWithoutTheStoreStillGiveReceipts` shows the first.

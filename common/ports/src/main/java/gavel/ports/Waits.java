@@ -27,6 +27,9 @@ public final class Waits {
       case APPLYING -> "to apply its log";
       case READMISSION -> "for " + nodes + " to readmit it";
       case CLOCKS -> "to learn the time from a quorum";
+      case ARCHIVE ->
+          "for %s or the archive's store to show that its disk is current, or for gavel vouch --no-old-disks"
+              .formatted(nodes);
       case SETTLING -> "for " + nodes + " to serve, and to log who is absent";
       case NONE, UNRECOGNIZED -> "for something that this version cannot name";
     };

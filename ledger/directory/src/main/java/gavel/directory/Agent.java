@@ -470,6 +470,11 @@ public final class Agent {
     return policy == null ? 0 : policy.getRestoredByMark();
   }
 
+  /** Whether an operator has said so since this node started. */
+  public boolean hasNoOldDisks() {
+    return inquiry.isVouched();
+  }
+
   public boolean isLeaving() {
     return leaving;
   }

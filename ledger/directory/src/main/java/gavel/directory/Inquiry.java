@@ -112,6 +112,10 @@ final class Inquiry {
     vouched = true;
   }
 
+  boolean isVouched() {
+    return vouched;
+  }
+
   boolean isOutOfPatience() {
     return loop.millis() >= deadline;
   }

@@ -11,6 +11,7 @@ import gavel.ledger.peers.Vetting;
 import gavel.ledger.replication.Replica;
 import gavel.ledger.replication.ReplicaServices;
 import gavel.ledger.replication.Replicas;
+import gavel.ledger.replication.StartDoubt;
 import gavel.ports.Affiliations;
 import gavel.ports.Loop;
 import gavel.protocol.raft.Membership;
@@ -137,6 +138,7 @@ final class PeerHeartbeats {
     replicas.diskHealth().describe(heartbeat);
     diskShares.describe(heartbeat);
     PackHolders.describe(replicas.all(), heartbeat);
+    StartDoubt.describe(replicas.all(), heartbeat);
     vetting.describe(heartbeat, others);
     origins.describe(heartbeat);
     distances.describe(heartbeat);

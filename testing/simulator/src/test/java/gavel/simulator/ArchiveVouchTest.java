@@ -7,13 +7,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 import gavel.protocol.auction.Result;
 import gavel.protocol.directory.Ask;
 import gavel.protocol.directory.ReplicaStatus;
+import gavel.protocol.directory.ReplicaWait;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A vouch in a cluster that has an archive. */
@@ -103,6 +108,7 @@ class ArchiveVouchTest {
     sale.awaitArchived();
     SimStore.Health usual = sale.store.health;
     wakeTheLost(sale, false, SimStore.Health.DOWN);
+    serveOnUnawares(sale);
     Lot closed = sale.closeOne();
     sale.store.health = usual;
     Set<String> troubles = new HashSet<>();
@@ -120,28 +126,83 @@ class ArchiveVouchTest {
 
   /** A survivor that owns the sale refills the emptied nodes, so its shard gets no fence. */
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void ownersThatAVouchNamedAsLostGiveNoReceiptIfTheyWakeBesideTheStore(boolean survivorOwns) {
-    var sale = new ArchivedSale(7, 3);
+  @MethodSource("wakings")
+  void ownersThatAVouchNamedAsLostGiveNoReceipt(int seed, boolean survivorOwns, boolean storeUp) {
+    var sale = new ArchivedSale(seed, 3);
     sale.awaitArchived();
-    wakeTheLost(sale, survivorOwns, sale.store.health);
+    SimStore.Health usual = sale.store.health;
+    wakeTheLost(sale, survivorOwns, storeUp ? usual : SimStore.Health.DOWN);
     List<Result> answers = new ArrayList<>();
     sale.bid(answers::add);
-    sale.world.run(2 * A_WHILE_MILLIS);
+    sale.world.run(A_WHILE_MILLIS);
+    sale.store.health = usual;
+    sale.world.run(A_WHILE_MILLIS);
 
     assertThat(answers).noneMatch(Result::hasReceipt);
     assertThat(sale.replicas()).isNotEmpty().noneMatch(ReplicaStatus::getOwner);
   }
 
-  /** No bid waits for the store, so only the operator can keep such owners from serving. */
+  static Stream<Arguments> wakings() {
+    return IntStream.range(0, Integer.getInteger("wakings", 12))
+        .mapToObj(seed -> Arguments.of(seed, seed % 2 == 1, seed % 6 < 4));
+  }
+
+  /** They hear just what they would if the third had died, and no bid waits for the store. */
   @Test
   @Tag("known-limit")
-  void ownersThatAVouchNamedAsLostGiveReceiptsUntilTheyReadTheArchive() {
+  void lostOwnersThatServedOnWithoutTheStoreStillGiveReceipts() {
     var sale = new ArchivedSale(7, 3);
     sale.awaitArchived();
     wakeTheLost(sale, true, SimStore.Health.DOWN);
+    serveOnUnawares(sale);
 
     assertThat(sale.<Result>answer(sale::bid).hasReceipt()).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"store", "third", "operator"})
+  void twoThatRestartBesideASilentThirdAndNoStoreWaitForEitherOrAnOperator(String relief) {
+    var sale = new ArchivedSale(7, 3);
+    sale.awaitArchived();
+    SimStore.Health usual = sale.store.health;
+    sale.store.health = SimStore.Health.DOWN;
+    sale.machines.forEach(machine -> machine.stop(true));
+    sale.machines.subList(0, 2).forEach(Machine::start);
+    List<Result> answers = new ArrayList<>();
+    sale.bid(answers::add);
+    sale.world.run(5000);
+    assertThat(answers).isEmpty();
+    assertThat(sale.replicas())
+        .anyMatch(it -> it.getWait().getStage() == ReplicaWait.Stage.ARCHIVE);
+
+    switch (relief) {
+      case "store" -> sale.store.health = usual;
+      case "third" -> sale.machines.getLast().start();
+      default -> sale.vouchForDisks();
+    }
+    sale.world.run(5000);
+    assertThat(answers).singleElement().matches(Result::hasReceipt);
+  }
+
+  @Test
+  void restartsInTurnBesideADeadLedgerNeedNoStore() {
+    var sale = new ArchivedSale(7, 3);
+    sale.awaitArchived();
+    sale.store.health = SimStore.Health.DOWN;
+    sale.machines.getLast().stop(false);
+    for (int i = 0; i < 6; i++) {
+      Machine machine = sale.machines.get(i % 2);
+      sale.bid();
+      machine.stop(true);
+      machine.start();
+    }
+    sale.bid();
+  }
+
+  /** Stands for machines that never stopped, or were put back with their memory. */
+  private static void serveOnUnawares(ArchivedSale sale) {
+    sale.world.run(3000);
+    sale.vouchForDisks();
   }
 
   /** Two machines are frozen, replaced and vouched for. They wake while the third is down. */

@@ -1,6 +1,7 @@
 package gavel.ledger.archive;
 
 import gavel.consensus.Raft;
+import gavel.consensus.RaftRole;
 import gavel.ledger.replication.Replica;
 import gavel.ledger.replication.ShardState;
 import gavel.ledger.services.Services;
@@ -18,6 +19,8 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * What the archive tells replicas that have no leader. Disks that lack what it holds are old, so
@@ -25,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  * the survivors take from it what they lack, or if there are none, their replacements take all.
  */
 public final class ArchiveRecovery {
+  private static final Logger LOG = LoggerFactory.getLogger(ArchiveRecovery.class);
 
   /**
    * @param reached the archive has at least this. If its tail is damaged, a name still has the term
@@ -91,6 +95,50 @@ public final class ArchiveRecovery {
                 found.controls().newest().getGeneration() > 0 && found.damage().isEmpty())
             .setArchived(found.reached());
     return more.setAsked(more.getAsked() || presentTail(replica, found).isPresent()).build();
+  }
+
+  /**
+   * Whether the archive, if there is one, shows that the shard has not gone on without a leader
+   * that has yet to serve. Otherwise that becomes unproven. Call it again and again.
+   */
+  boolean speaksFor(Replica replica) {
+    Raft raft = replica.raft();
+    if (archive == null) {
+      return true;
+    }
+    if (!raft.hasCommittedInTerm() || raft.role() != RaftRole.LEADER) {
+      return false;
+    }
+    ArchivePolicy policy = archiver.policyOf(replica);
+    if (policy.getId().isEmpty()) {
+      // A note that names a policy may be among the entries that are left.
+      return replica.state().index() == raft.commitIndex();
+    }
+    Found found = look(archive, replica).found;
+    if (found == null || !found.controls().isNamedBy(policy)) {
+      return false;
+    }
+    if (found.controls().isSealed()) {
+      archiver.stopAsSealed();
+      return false;
+    }
+    long fence = found.controls().fenceOf(policy.getGeneration(), replica.shard());
+    // A vouch or a renewal may have given the tail up.
+    boolean lacksTail =
+        found
+            .tail()
+            .filter(tail -> tail.run().getGeneration() >= policy.getGeneration())
+            .filter(tail -> Epoch.of(tail.run().getToken()) == Epoch.of(raft.term()))
+            .filter(tail -> !Succession.holds(raft, tail.last()))
+            .isPresent();
+    if (lacksTail || fence > raft.term() || found.reached().getTerm() >= raft.term()) {
+      LOG.atError()
+          .addKeyValue("shard", replica.shard())
+          .log("the archive has a history that this leader lacks, so its nodes are on old disks");
+      replica.shutOutBelow(fence);
+      return false;
+    }
+    return true;
   }
 
   /** The tail, if it is in the archive that the cluster is writing. */

@@ -206,6 +206,10 @@ public final class Archiver {
     shards.values().removeIf(it -> !it.isCurrent());
     boolean mayLog = loop.millis() >= nextPolicy;
     for (Replica replica : replicas.all()) {
+      if (replica.startDoubt().isOpen() && (agent.hasNoOldDisks() || recovery.speaksFor(replica))) {
+        replica.startDoubt().end();
+        replica.wake();
+      }
       Owner owner = replica.owner();
       if (owner != null && owner.isEstablished() && takesNotes(replica)) {
         serve(replica, owner, mayLog);
@@ -213,9 +217,7 @@ public final class Archiver {
     }
     LogStream open = stream;
     if (open != null && open.isSealed()) {
-      stop.accept(
-          "a restore has sealed this cluster's archive, and another cluster goes on from it; stop"
-              + " this node, and start it only on an empty folder");
+      stopAsSealed();
     } else if (open != null) {
       if (open.takeLoss()) {
         shards.values().forEach(ShardArchiver::startAfresh);
@@ -235,6 +237,12 @@ public final class Archiver {
       open.tick(shards.values());
       expire(open);
     }
+  }
+
+  void stopAsSealed() {
+    stop.accept(
+        "a restore has sealed this cluster's archive, and another cluster goes on from it; stop"
+            + " this node, and start it only on an empty folder");
   }
 
   /** The policy is in the shard's log before any run, so that every later owner obeys it. */

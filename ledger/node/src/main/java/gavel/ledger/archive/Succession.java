@@ -274,7 +274,7 @@ final class Succession {
     // This history had a later run, which the store has lost.
     boolean rolledBack = found.last().compareTo(logged.getRun()) < 0;
     boolean held =
-        holds(tail.last())
+        holds(replica.raft(), tail.last())
             && (!tail.run().getTenured()
                 || tenures.cover(tail.run(), tail.last().getIndex())
                 || (rolledBack && tenures.beginAfter(tail.run())));
@@ -297,8 +297,7 @@ final class Succession {
   }
 
   /** Of an entry that has left the memory, it can tell only if no vouch has come between. */
-  private boolean holds(Position archived) {
-    Raft raft = replica.raft();
+  static boolean holds(Raft raft, Position archived) {
     if (archived.getIndex() > raft.commitIndex()) {
       return false;
     }

@@ -112,9 +112,8 @@ public final class Progress {
       return raft.proven() ? Stage.ELECTION : raft.donor().isEmpty() ? Stage.SURVEY : Stage.FETCH;
     }
     if (raft.role() == RaftRole.LEADER && replica.owner() == null) {
-      return !raft.hasCommittedInTerm()
-          ? Stage.QUORUM
-          : unapplied() > 0 ? Stage.APPLYING : Stage.CLOCKS;
+      Stage last = replica.startDoubt().isOpen() ? Stage.ARCHIVE : Stage.CLOCKS;
+      return !raft.hasCommittedInTerm() ? Stage.QUORUM : unapplied() > 0 ? Stage.APPLYING : last;
     }
     if (now - currentAt > CURRENT_MILLIS) {
       if (uncopied() > 0) {
@@ -152,7 +151,7 @@ public final class Progress {
     switch (current) {
       case SURVEY, ELECTION -> wait.addAllNodes(raft.awaited());
       case FETCH -> raft.donor().ifPresent(wait::addNodes);
-      case QUORUM -> wait.addAllNodes(votersBehind());
+      case QUORUM, ARCHIVE -> wait.addAllNodes(votersBehind());
       case COPYING -> wait.addNodes(leader()).setEntries(uncopied());
       case APPLYING -> wait.setEntries(unapplied());
       case READMISSION, SETTLING -> wait.addNodes(leader());

@@ -65,6 +65,7 @@ public final class Replica {
   private final Application application;
   private final SnapshotReceiver receiver;
   private final Progress progress;
+  private final StartDoubt startDoubt;
 
   /** Keyspaces that stay until a save that names their successor is synced. */
   private final List<Keyspace> replaced = new ArrayList<>();
@@ -122,6 +123,7 @@ public final class Replica {
     hasBeenProven = wasProven;
     receiver = new SnapshotReceiver(shard, services);
     progress = new Progress(this, raft, services.loop().millis());
+    startDoubt = new StartDoubt(shard, services.name(), raft, services.peers());
   }
 
   private ShardState open(Keyspace keyspace) {
@@ -219,6 +221,7 @@ public final class Replica {
 
   void tick(DiskHealth disk, int electionTicks) {
     caughtUpInTick = false;
+    startDoubt.review();
     if (abandoned && raft.leader() == null) {
       wake();
       return;
@@ -411,7 +414,10 @@ public final class Replica {
             .anyMatch(p -> p.voter() && (p.name().equals(peer) || !p.proven() || !p.active()));
   }
 
-  /** A leader becomes the owner once it has applied all earlier terms and knows the time. */
+  /**
+   * A leader becomes the owner once it has applied all earlier terms, knows the time, and has no
+   * doubt of its start.
+   */
   private void followRole() {
     boolean leads = raft.role() == RaftRole.LEADER;
     if (owner != null && !owner.proposer().leads()) {
@@ -419,7 +425,8 @@ public final class Replica {
     }
     if (owner == null && leads && appliedTerm == raft.term()) {
       adjustClock(services.wallClocks().majority());
-      if (clock.isSet()) {
+      startDoubt.review();
+      if (clock.isSet() && !startDoubt.isOpen()) {
         clock.continueFrom(state.stamp());
         owner =
             application.own(
@@ -432,6 +439,10 @@ public final class Replica {
     if (raft.proven() != wasProven) {
       wasProven = raft.proven();
       hasBeenProven |= wasProven;
+      // A survey has asked every member, but a leader that readmits it may be in doubt too.
+      if (wasProven && (raft.leader() == null || leads)) {
+        startDoubt.end();
+      }
       LOG.atInfo().addKeyValue("shard", shard).log(wasProven ? "proven" : "unproven");
     }
   }
@@ -536,6 +547,10 @@ public final class Replica {
 
   public Application application() {
     return application;
+  }
+
+  public StartDoubt startDoubt() {
+    return startDoubt;
   }
 
   public Progress progress() {
