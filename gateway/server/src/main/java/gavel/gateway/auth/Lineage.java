@@ -33,7 +33,11 @@ public record Lineage(
 
   /** The latest of its dates. */
   long latest() {
-    return issuers.values().stream().reduce(asOf, Math::max);
+    long latest = asOf;
+    for (long date : issuers.values()) {
+      latest = Math.max(latest, date);
+    }
+    return latest;
   }
 
   /** That of a token which this one's holder issues. A name that recurs keeps its oldest date. */

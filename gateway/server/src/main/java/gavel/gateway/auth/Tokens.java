@@ -4,9 +4,6 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jose.JWSAlgorithm;
-import com.nimbusds.jose.JWSHeader;
-import com.nimbusds.jose.crypto.MACSigner;
-import com.nimbusds.jose.crypto.MACVerifier;
 import com.nimbusds.jose.util.Base64URL;
 import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.SignedJWT;
@@ -38,8 +35,7 @@ public final class Tokens {
   private static final int BYTES_AN_ENTRY = 400;
   private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(5);
 
-  private final MACSigner signer;
-  private final List<MACVerifier> verifiers = new ArrayList<>();
+  private final OwnKeys keys;
   private final List<ProviderVerifier> providers = new ArrayList<>();
   private final List<ProviderIds> ids = new ArrayList<>();
   private final Revocations revocations = new Revocations();
@@ -102,14 +98,7 @@ public final class Tokens {
       ids.add(new ProviderIds(each, providers));
       this.providers.add(new ProviderVerifier(each, ids.getLast(), this.clock, fetchTimeout));
     }
-    try {
-      signer = new MACSigner(secrets.getFirst());
-      for (String secret : secrets) {
-        verifiers.add(new MACVerifier(secret));
-      }
-    } catch (JOSEException e) {
-      throw new IllegalArgumentException("a token secret needs at least 32 bytes", e);
-    }
+    keys = new OwnKeys(secrets);
   }
 
   /** The token in an Authorization header, if it holds one. */
@@ -193,13 +182,7 @@ public final class Tokens {
             .claim("provider", lineage.provider())
             .expirationTime(new Date(holder.expiresAt()))
             .build();
-    var jwt = new SignedJWT(new JWSHeader(JWSAlgorithm.HS256), claims);
-    try {
-      jwt.sign(signer);
-    } catch (JOSEException e) {
-      throw new IllegalStateException("HMAC is unavailable", e);
-    }
-    String token = jwt.serialize();
+    String token = keys.sign(claims.toString());
     if (token.length() > MAX_TOKEN_CHARS) {
       throw Problem.forbidden("this token came through too many issuers to issue another");
     }
@@ -297,6 +280,10 @@ public final class Tokens {
       throw tried.problem();
     }
     try {
+      String own = keys.claimsOf(token);
+      if (own != null) {
+        return ownVerdict(parseClaims(own));
+      }
       SignedJWT jwt = parse(token);
       JWTClaimsSet claims = jwt.getJWTClaimsSet();
       ProviderVerifier provider = providerNamedBy(claims);
@@ -320,18 +307,22 @@ public final class Tokens {
       if (!isSignedHere(jwt)) {
         throw Problem.unauthorized(whyUnknown(claims));
       }
-      Caller caller =
-          caller(
-              claims,
-              claims.getSubject(),
-              claims.getStringClaim("house"),
-              claims.getStringClaim("role"),
-              claims.getStringClaim("sale"),
-              lineage(claims));
-      return new Verified(caller, null, 0);
+      return ownVerdict(claims);
     } catch (ParseException | JOSEException e) {
       throw Problem.unauthorized("the token is not a signed JWT that this cluster can read");
     }
+  }
+
+  private static Verified ownVerdict(JWTClaimsSet claims) throws ParseException {
+    Caller caller =
+        caller(
+            claims,
+            claims.getSubject(),
+            claims.getStringClaim("house"),
+            claims.getStringClaim("role"),
+            claims.getStringClaim("sale"),
+            lineage(claims));
+    return new Verified(caller, null, 0);
   }
 
   private String whyUnknown(JWTClaimsSet claims) {
@@ -417,16 +408,17 @@ public final class Tokens {
     }
   }
 
-  private boolean isSignedHere(SignedJWT jwt) throws JOSEException {
-    if (!jwt.getHeader().getAlgorithm().equals(JWSAlgorithm.HS256)) {
-      return false;
+  private static JWTClaimsSet parseClaims(String json) throws ParseException {
+    try {
+      return JWTClaimsSet.parse(json);
+    } catch (RuntimeException e) {
+      throw new ParseException(e.toString(), 0);
     }
-    for (MACVerifier verifier : verifiers) {
-      if (jwt.verify(verifier)) {
-        return true;
-      }
-    }
-    return false;
+  }
+
+  private boolean isSignedHere(SignedJWT jwt) {
+    return jwt.getHeader().getAlgorithm().equals(JWSAlgorithm.HS256)
+        && keys.hasSigned(jwt.getParsedString());
   }
 
   private static Lineage lineage(JWTClaimsSet claims) throws ParseException {
