@@ -35,21 +35,30 @@ final class Holders {
     int excess() {
       return Holders.excess(client, count);
     }
+
+    // Each arrival makes about 80 comparisons, and the quick compiler inlines no chain of them.
+
+    int compareGreed(Holder other) {
+      int byExcess = Integer.compare(excess(), other.excess());
+      return byExcess != 0 ? byExcess : Long.compare(serial, other.serial);
+    }
+
+    int compareReadiness(Holder other) {
+      if (isEstablished != other.isEstablished) {
+        return isEstablished ? -1 : 1;
+      }
+      return count != other.count ? count - other.count : Long.compare(serial, other.serial);
+    }
   }
 
   private static final class House {
-    final TreeSet<Holder> firstToYieldLast =
-        new TreeSet<>(
-            Comparator.<Holder, Boolean>comparing(it -> !it.isEstablished)
-                .thenComparingInt(it -> it.count)
-                .thenComparingLong(it -> it.serial));
+    final TreeSet<Holder> firstToYieldLast = new TreeSet<>(Holder::compareReadiness);
     int places;
   }
 
   private final Map<Client, Holder> byClient = new HashMap<>();
   private final Map<String, House> houses = new HashMap<>();
-  private final TreeSet<Holder> greediestLast =
-      new TreeSet<>(Comparator.comparingInt(Holder::excess).thenComparingLong(it -> it.serial));
+  private final TreeSet<Holder> greediestLast = new TreeSet<>(Holder::compareGreed);
 
   /** Those who have had receipts, the latest last. It outlasts their connections. */
   private final SequencedSet<Client> bidders = new LinkedHashSet<>();

@@ -120,10 +120,19 @@ final class FrameReader {
       }
       message = whole.toByteArray();
     }
-    if (!ByteBufUtil.isText(Unpooled.wrappedBuffer(message), UTF_8)) {
+    if (!isAscii(message) && !ByteBufUtil.isText(Unpooled.wrappedBuffer(message), UTF_8)) {
       throw corrupt(WebSocketCloseStatus.INVALID_PAYLOAD_DATA, "a message must be UTF-8");
     }
     to.text(message);
+  }
+
+  /** Nearly every message is, and Netty's check costs several calls for each byte. */
+  private static boolean isAscii(byte[] message) {
+    int all = 0;
+    for (byte each : message) {
+      all |= each;
+    }
+    return all >= 0;
   }
 
   private static void require(boolean isValid) {

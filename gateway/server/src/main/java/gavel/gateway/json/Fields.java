@@ -142,17 +142,22 @@ public final class Fields {
   }
 
   public long number(String name, long least, long most) {
-    return number(required(name), name, least, most);
-  }
-
-  private long number(JsonNode value, String name, long least, long most) {
-    if (!value.isIntegralNumber()
-        || !value.canConvertToLong()
-        || value.longValue() < least
-        || value.longValue() > most) {
-      throw Problem.invalid(nameOf(name) + " must be a whole number from " + least + " to " + most);
+    JsonNode value = required(name);
+    if (!isNumber(value, least, most)) {
+      throw badNumber(name, least, most);
     }
     return value.longValue();
+  }
+
+  private static boolean isNumber(JsonNode value, long least, long most) {
+    return value.isIntegralNumber()
+        && value.canConvertToLong()
+        && value.longValue() >= least
+        && value.longValue() <= most;
+  }
+
+  private Problem badNumber(String name, long least, long most) {
+    return Problem.invalid(nameOf(name) + " must be a whole number from " + least + " to " + most);
   }
 
   public long optionalNumber(String name, long least, long most, long otherwise) {
@@ -212,7 +217,10 @@ public final class Fields {
     List<Long> numbers = new ArrayList<>();
     if (has(name)) {
       for (JsonNode item : array(node.get(name), nameOf(name), most)) {
-        numbers.add(number(item, name + "[" + numbers.size() + "]", least, MAX_MONEY));
+        if (!isNumber(item, least, MAX_MONEY)) {
+          throw badNumber(name + "[" + numbers.size() + "]", least, MAX_MONEY);
+        }
+        numbers.add(item.longValue());
       }
     }
     return numbers;
