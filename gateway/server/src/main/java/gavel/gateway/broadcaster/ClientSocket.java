@@ -212,9 +212,18 @@ final class ClientSocket extends QueuedOutlet implements EpollIoHandle {
     if (closed) {
       freeTls();
     } else if (answered.goesOn) {
+      delayAcks();
       askForTurn();
     } else {
       close();
+    }
+  }
+
+  private void delayAcks() {
+    try {
+      Port.delayAcks(socket);
+    } catch (IOException gone) {
+      fail();
     }
   }
 

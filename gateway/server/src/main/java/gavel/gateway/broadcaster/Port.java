@@ -25,7 +25,8 @@ public final class Port implements AutoCloseable {
   private static final long POLL_NANOS = 20_000_000;
 
   // From <netinet/tcp.h>. Accepted sockets inherit the listener's options.
-  static final int TCP = 6;
+  private static final int TCP = 6;
+  private static final int TCP_QUICKACK = 12;
   private static final int TCP_USER_TIMEOUT = 18;
   private static final int TCP_NOTSENT_LOWAT = 25;
 
@@ -84,6 +85,14 @@ public final class Port implements AutoCloseable {
     }
   }
 
+  /**
+   * Linux acknowledges each of a new connection's first packets by itself. After this the
+   * acknowledgement goes with the answer, until one takes over 40 ms.
+   */
+  static void delayAcks(Socket socket) throws IOException {
+    socket.setIntOpt(TCP, TCP_QUICKACK, 0);
+  }
+
   public InetSocketAddress address() {
     return socket.localAddress();
   }
@@ -110,6 +119,7 @@ public final class Port implements AutoCloseable {
     socket.setIntOpt(TCP, TCP_USER_TIMEOUT, Math.toIntExact(limits.idleTimeout().toMillis()));
     socket.bind(at);
     socket.listen(BACKLOG);
+    delayAcks(socket);
   }
 
   /** Returns whether to go on. */
