@@ -49,9 +49,11 @@ final class Copies {
     recent.add(new Sent(sending, sending.sentAt));
   }
 
-  /** Sends an attempt's first copy now. */
+  /** Sends an attempt's first copy now, unless it is itself a copy. */
   void hurry(Sending sending) {
-    begin(new Sent(sending, sending.sentAt));
+    if (sending.original.equals(sending)) {
+      begin(new Sent(sending, sending.sentAt));
+    }
   }
 
   private void begin(Sent sent) {
