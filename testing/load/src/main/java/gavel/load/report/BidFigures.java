@@ -76,8 +76,12 @@ final class BidFigures {
     requests++;
     lostRequests += placed.bid().mishap() == Mishap.LOST_REQUEST ? 1 : 0;
     Timeline.Step step = timeline.at(request.due());
+    if (!request.answered() && placed.abandoned()) {
+      // Its bidder stopped asking, so it has no time to a receipt, long or short.
+      abandoned++;
+      return;
+    }
     if (!request.answered()) {
-      abandoned += placed.abandoned() ? 1 : 0;
       answers.addInfinite(1);
       step.receipts.addInfinite(1);
       return;
