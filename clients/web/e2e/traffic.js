@@ -32,7 +32,8 @@ const to =
     lines.map((line) => `${gateway} ${line}`);
 const [A, B] = [to("A"), to("B")];
 
-const DIAL = "GET /v1/stream?one_house&clocks | origin: A";
+const DIAL = "GET /v1/stream?one_house&clocks&touch | origin: A";
+const OUTAGE = { type: "out_of_touch", lot: "1" };
 const PING = '{"type":"ping","id":ID}';
 /** @param {string} [fields] */
 const joinSale = (fields) => `{"type":"join","sale":"S"${fields ? `,${fields}` : ""}}`;
@@ -92,9 +93,9 @@ function script({ page, tap, sale, rivalBids, closeLot }) {
     ["the gateways are slow to open streams", () => (tap.stalled = [0, 1]), []],
     ["its stream is cut", () => tap.cut(), []],
     ["it has backed off", () => wait(200), B(DIAL)],
-    ["that dial has its head start", () => wait(590), []],
-    ["it has backed off again", () => wait(410), A(DIAL)],
-    ["both dials wait", () => wait(900), []],
+    ["that dial may be in a queue", () => wait(1790), []],
+    ["it has waited for 4 s", () => wait(2210), A(DIAL)],
+    ["both dials wait, since one is at its own gateway", () => wait(12_000), []],
     ["one opens", () => (tap.stalled = [0]), B(join(4), BIDS)],
 
     ["its gateway falls silent", () => tap.hold(), []],
@@ -112,11 +113,15 @@ function script({ page, tap, sale, rivalBids, closeLot }) {
     ["it hears a beat meanwhile", () => beat(), []],
     ["the other gateway is slow", () => (tap.stalled = [1]), []],
     ["the lot has been stale for over 4 s", () => wait(2200), B(DIAL)],
-    [
-      "that gateway has it",
-      () => (tap.stalled = []),
-      B(joinSale('"lots":["1"]'), joinSale(), join(4), BIDS),
-    ],
+    ["that gateway has it", () => (tap.stalled = []), B(joinSale('"lots":["1"]'))],
+    ["its own gateway still lacks it", () => beat(), []],
+    ["its own has had a second more", () => wait(1100), B(joinSale(), join(4), BIDS)],
+
+    ["the sale is out of touch", () => tap.say({ ...OUTAGE, sale, look: false }), []],
+    ["it has not been told to look", () => wait(2200), []],
+    ["it is told the same again", () => tap.say({ ...OUTAGE, sale, look: false }), []],
+    ["it has still not been told", () => wait(2200), []],
+    ["the sale is in touch", () => tap.say({ type: "in_touch", sale }), []],
 
     ["a minute passes", () => wait(60_000), B(PING, REGISTRATION)],
     ["the lot closes", closeLot, []],

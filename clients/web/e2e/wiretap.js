@@ -257,7 +257,7 @@ export class Wiretap {
       const server_time = new Date(this.now);
       if (["receipt", "answer"].includes(type)) write(stream, text);
       else if (type === "pong") deliver(stream, JSON.stringify({ ...message, server_time }));
-      else if (type !== "stale") deliver(stream, text);
+      else if (!["stale", "out_of_touch", "in_touch"].includes(type)) deliver(stream, text);
     });
   }
 }

@@ -4,8 +4,15 @@ import { Stream } from "../src/client/stream.js";
  * A stream that watches lot 1 at version 7, over sockets and timers that the test works.
  * @param {import("node:test").TestContext} t
  * @param {number} jitter what every random draw gives
+ * @param {string[]} gateways
+ * @param {string[]} broadcasters
  */
-export function connected(t, jitter = 0.5, gateways = ["http://one", "https://two"]) {
+export function connected(
+  t,
+  jitter = 0.5,
+  gateways = ["http://one", "https://two"],
+  broadcasters = [],
+) {
   /** @type {FakeSocket[]} */
   const sockets = [];
   class FakeSocket {
@@ -47,7 +54,7 @@ export function connected(t, jitter = 0.5, gateways = ["http://one", "https://tw
   t.mock.timers.enable({ apis: ["setTimeout", "setInterval", "Date"] });
   t.mock.method(Math, "random", () => jitter);
   t.mock.method(performance, "now", () => Date.now());
-  const stream = new Stream(gateways, "s", "token");
+  const stream = new Stream(gateways, "s", "token", broadcasters);
   stream.watch(["1"]);
   sockets[0].accept();
   sockets[0].say({ type: "lot", lot: "1", version: 7 });
@@ -62,5 +69,7 @@ export function connected(t, jitter = 0.5, gateways = ["http://one", "https://tw
       sockets[0].say({ type: "pong", id: Date.now(), server_time: "2030-01-01T00:00:00.000Z" });
     }
   };
-  return { stream, sockets, pass, passAnswered };
+  /** Makes the page urgent, as a bid does that has no answer. */
+  const holdBid = () => stream.whenTakingBids(() => {});
+  return { stream, sockets, pass, passAnswered, holdBid };
 }

@@ -33,7 +33,7 @@ test("a leader who looks at a lot learns of a maximum that was raised elsewhere"
   assert.equal(all.mock.callCount(), 2);
 });
 
-test("after a storm has cost it its stream, only a page with no bid puts its read off", async (t) => {
+test("on a new stream, only a page with no bid puts its read off", async (t) => {
   t.mock.timers.enable({ apis: ["setTimeout"] });
   /** @type {object[]} */
   const bids = [];
@@ -49,10 +49,10 @@ test("after a storm has cost it its stream, only a page with no bid puts its rea
     await setImmediate();
     return all.mock.callCount();
   };
-  assert.equal(await readsAfter(() => mine.refreshOnConnecting(true)), 1, "its first");
-  assert.equal(await readsAfter(() => mine.refreshOnConnecting(false)), 1);
-  assert.equal(await readsAfter(() => mine.refreshOnConnecting(true)), 0);
+  assert.equal(await readsAfter(() => mine.refreshOnConnecting()), 1, "its first");
+  assert.equal(await readsAfter(() => mine.refreshOnConnecting()), 0);
+  assert.equal(await readsAfter(() => t.mock.timers.tick(19_999)), 0);
   bids.push({ standing: "leading", amount: 500, lot: { lot: "1", version: 2, status: "open" } });
-  assert.equal(await readsAfter(() => t.mock.timers.tick(10_000)), 1);
-  assert.equal(await readsAfter(() => mine.refreshOnConnecting(true)), 1);
+  assert.equal(await readsAfter(() => t.mock.timers.tick(40_001)), 1);
+  assert.equal(await readsAfter(() => mine.refreshOnConnecting()), 1);
 });

@@ -17,7 +17,7 @@ test("silence is a lost connection, and the next gateway is asked for nothing ol
   assert.equal(stream.stale, false);
   pass(3500);
   assert.equal(stream.stale, true);
-  assert.equal(sockets[1].url, "wss://two/v1/stream?one_house&clocks");
+  assert.equal(sockets[1].url, "wss://two/v1/stream?one_house&clocks&touch");
   sockets[1].accept();
   const asked = { lots: ["1"], versions: [7], editions: false, token: "token", id: 3500 };
   assert.deepEqual(sockets[1].sent, [{ type: "join", sale: "s", ...asked }]);
@@ -27,7 +27,8 @@ test("silence is a lost connection, and the next gateway is asked for nothing ol
 });
 
 test("every other handshake with a gateway that refuses them bears the token", (t) => {
-  const { sockets, pass } = connected(t);
+  const { sockets, pass, holdBid } = connected(t);
+  holdBid();
   for (let refused = 0; refused < 8; refused++) {
     sockets[refused].onclose();
     while (!sockets[refused + 1]) pass(10);
@@ -159,11 +160,12 @@ test("a slow address has one dial at a time, and each gets longer than the last"
 });
 
 test("at most three slow gateways are dialled at once", (t) => {
-  const { sockets, pass } = connected(
+  const { sockets, pass, holdBid } = connected(
     t,
     0,
     [..."abcde"].map((name) => `http://${name}`),
   );
+  holdBid();
   sockets[0].onclose();
   pass(1990);
   assert.equal(sockets.length, 1 + 3);
@@ -172,7 +174,8 @@ test("at most three slow gateways are dialled at once", (t) => {
 test("those who find a gateway dead go on to any of the others", (t) => {
   const gateways = [..."abcde"].map((name) => `http://${name}`);
   const tried = [0, 0.25, 0.5, 0.75].map((jitter) => {
-    const { stream, sockets, pass } = connected(t, jitter, gateways);
+    const { stream, sockets, pass, holdBid } = connected(t, jitter, gateways);
+    holdBid();
     sockets[0].onclose();
     pass(200);
     sockets[1].onclose();
@@ -204,15 +207,18 @@ test("a stream that is told to reconnect is used until another opens, but not fo
   assert.deepEqual([sockets[0].readyState, stream.sound], [3, true]);
 });
 
-test("a slow gateway that answers before another opens is kept", (t) => {
+test("a slow gateway that answers before another opens is kept, and asked only for a pong", (t) => {
   const { stream, sockets, pass } = connected(t);
+  const onconnect = t.mock.method(stream, "onconnect");
   pass(3500);
   assert.equal(stream.stale, true);
+  sockets[0].sent.length = 0;
   sockets[0].say({ type: "pong", id: 2500, server_time: "2030-01-01T00:00:02.500Z" });
-  assert.deepEqual(lotsAsked(sockets[0]).slice(-2), [undefined, ["1"]], "is confirmed afresh");
-  sockets[0].say({ type: "lot", lot: "1", version: 7 });
+  assert.deepEqual(sockets[0].sent, [{ type: "ping", id: 3500 }]);
+  assert.equal(stream.stale, true, "a backlog may follow");
+  sockets[0].say({ type: "pong", id: 3500, server_time: "2030-01-01T00:00:03.500Z" });
   pass(1900);
-  assert.equal(stream.stale, false);
+  assert.deepEqual([stream.stale, onconnect.mock.callCount()], [false, 0]);
   assert.deepEqual(
     sockets.map(({ readyState }) => readyState),
     [1, 3],
@@ -341,7 +347,7 @@ test("a standing holds for later states until the token lapses", (t) => {
 });
 
 test("a gateway that has lost a lot is left, but only for one that has it", (t) => {
-  const { stream, sockets, passAnswered } = connected(t);
+  const { stream, sockets, pass, passAnswered } = connected(t);
   stream.watch(["1", "2"]);
   sockets[0].say({ type: "stale", lot: "1" });
   sockets[0].say({ type: "stale", lot: "2" });
@@ -354,6 +360,8 @@ test("a gateway that has lost a lot is left, but only for one that has it", (t) 
   assert.deepEqual(scout.sent, [{ type: "join", sale: "s", lots: ["1"] }]);
   assert.deepEqual([sockets[0].readyState, sockets[5].readyState], [1, 3]);
   scout.say({ type: "lot", lot: "1", version: 8 });
+  assert.equal(stream.gateway, "http://one", "which may be about to send it too");
+  pass(1100);
   assert.deepEqual([sockets[0].readyState, stream.gateway], [3, "https://two"]);
   assert.deepEqual(lotsAsked(scout), [["1"], undefined, ["1", "2"]]);
 });
@@ -389,7 +397,7 @@ test("a gateway that is only slow to answer a watch gets 8 s before any scout", 
 });
 
 test("a page with no lot to watch still leaves a gateway that has lost the sale", (t) => {
-  const { stream, sockets, passAnswered } = connected(t);
+  const { stream, sockets, pass, passAnswered } = connected(t);
   stream.watchSale(() => {});
   stream.watch([]);
   assert.deepEqual(sockets[0].sent.at(-1).lots, [""]);
@@ -401,6 +409,7 @@ test("a page with no lot to watch still leaves a gateway that has lost the sale"
   sockets[1].accept();
   assert.deepEqual(sockets[1].sent, [{ type: "join", sale: "s", lots: [""] }]);
   sockets[1].say({ type: "no_lot" });
+  pass(1100);
   assert.equal(stream.gateway, "https://two");
 });
 

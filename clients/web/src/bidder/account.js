@@ -52,7 +52,7 @@ export class Account {
     let skipped = false;
     setInterval(() => {
       skipped = room.stream.hot && !skipped;
-      if (!skipped && !document.hidden) this.refresh();
+      if (!skipped && !document.hidden && !room.stream.defersReads) this.refresh();
     }, POLL_MS);
     this.#draw();
   }

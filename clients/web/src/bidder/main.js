@@ -10,6 +10,7 @@ import {
   broadcasters,
   endSignIn,
   EXPIRED,
+  isUnattended,
   keepDrawn,
   masthead,
   saleId,
@@ -64,10 +65,10 @@ function connect({ http, sale, me, stream, catalogue, outbox, mine }, { account,
   http.onsignedout = stream.onsignedout = () =>
     endSignIn(http, outbox.pending.length ? BID_IN_DOUBT : "");
   account.onunsaved = (error) => news.detailsUnsaved(error);
-  http.useStream(stream);
+  http.useStream(stream, isUnattended);
   stream.onconnect = () => {
     catalogue.retry();
-    mine.refreshOnConnecting(stream.stormy);
+    mine.refreshOnConnecting();
   };
   // The bid behind a notice may have come from another of the bidder's devices.
   stream.onnotice = mine.refresh;

@@ -9,7 +9,8 @@ import { coalesced } from "../common/page.js";
 const LEAD_POLL_MS = 3000;
 const OTHER_LEAD_POLL_MS = 15_000;
 const LIST_POLL_MS = 30_000;
-const AFTER_STORM_MS = 5000;
+/** A crowd has usually returned by then, and reads in the time after it up to thrice that. */
+const AFTER_RETURN_MS = 20_000;
 
 /** Reads the bidder's own bids and watch list, from whichever device they were made. */
 export class MyBids {
@@ -42,13 +43,10 @@ export class MyBids {
     this.#board = board;
   }
 
-  /**
-   * A dead server's pages all connect at once, so those with no bid to hear of read later.
-   * @param {boolean} inStorm
-   */
-  refreshOnConnecting(inStorm) {
-    if (!inStorm || !this.known || this.#board.bidOn.length) this.refresh();
-    else setTimeout(this.refresh, AFTER_STORM_MS * (1 + Math.random()));
+  /** A dead server's pages all connect at once, so those with no bid to hear of read later. */
+  refreshOnConnecting() {
+    if (!this.known || this.#board.bidOn.length) this.refresh();
+    else setTimeout(this.refresh, AFTER_RETURN_MS * (1 + 2 * Math.random()));
   }
 
   /** Reads them if the stream has left a standing unknown. */

@@ -62,6 +62,7 @@ boot(async (http) => {
   if (sale.visibility === "draft") throw new Error("This sale is a draft. Publish it first");
   const money = new Money(sale);
   const stream = new Stream(http.gateways, sale.sale);
+  stream.alwaysUrgent = true;
   const { board } = stream;
   const catalogue = new Catalogue(http, sale.sale, board);
   const running = new RunningOrder(catalogue, board);

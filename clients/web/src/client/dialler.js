@@ -1,14 +1,17 @@
-import { backoff } from "./backoff.js";
-import { dial, hangUp, patience, Scout } from "./scout.js";
+import { dial, hangUp, Scout } from "./scout.js";
+import { Search } from "./search.js";
 
-/** How long a gateway has to open a stream before the next is tried as well. */
-const HEAD_START_MS = 600;
-/** A gateway that is slow to open a stream may be busy with a crowd, and each dial adds to that. */
+/** @import { Haste } from "./scout.js" */
+/** @import { Loss } from "./search.js" */
+
+/** A server that is slow to open a stream may be busy with a crowd, and each dial adds to that. */
 const MOST_DIALS = 3;
-/** After a dead gateway, one of so many is next. Those at the end of a list are a last resort. */
-const NEAR = 4;
 /** A move that takes longer might end in the storm that it was meant to precede. */
 const MOVE_MS = 2000;
+/** No queue is so long. */
+const HOPELESS_MS = 40_000;
+/** For how long a silence counts against the next. */
+const SILENCES_MS = 60_000;
 
 /**
  * @typedef {object} Listener
@@ -16,19 +19,23 @@ const MOVE_MS = 2000;
  * @property {(data: string | ArrayBuffer) => void} received
  * @property {() => void} lost the socket in use has closed
  * @property {() => string | null} token
+ * @property {() => boolean} isUrgent whether the page should go ahead of a crowd
  */
 
 /**
- * Keeps one socket open. While it is lost or silent, gateways are tried in turn, and the first
- * socket to open or speak is kept.
+ * Keeps one socket open. While it is lost or silent, servers are dialled as a `Search` says, and
+ * the first socket to open or speak is kept.
  */
 export class Dialler {
-  /** The URL of the gateway in use, or last used. */
+  /** The URL of the gateway or broadcaster in use, or last used. */
   gateway = "";
 
   /** @type {WebSocket | null} */
   #socket = null;
-  /** A browser opens only one at a time to an address. @type {Map<string, WebSocket>} */
+  /**
+   * Oldest first. A browser opens only one at a time to an address.
+   * @type {Map<string, {socket: WebSocket, since: number}>}
+   */
   #opening = new Map();
   /**
    * Those that refused a handshake with no token, whose next bears it. A gateway from before 0.6.0
@@ -36,25 +43,30 @@ export class Dialler {
    * @type {Set<string>}
    */
   #refusing = new Set();
-  /** Those that have failed in this search, which wait until the rest have. @type {Set<string>} */
-  #failed = new Set();
   #scout = new Scout((socket, gateway) => this.#adopt(socket, gateway, true));
-  #turn = 0;
-  #failures = 0;
-  #timeouts = 0;
+  /** It lasts until a server has answered. @type {Search | null} */
+  #search;
+  /** When the socket in use lately fell silent. @type {number[]} */
+  #silences = [];
   /** @type {ReturnType<typeof setTimeout> | undefined} */
   #next;
+  /** Whether that wait is an urgent page's. */
+  #hurried = false;
   #gateways;
+  #broadcasters;
   #listener;
 
   /**
-   * @param {string[]} gateways
+   * @param {string[]} gateways which their owner may reorder
+   * @param {string[]} broadcasters to try before them
    * @param {Listener} listener
    */
-  constructor(gateways, listener) {
+  constructor(gateways, broadcasters, listener) {
     this.#gateways = gateways;
+    this.#broadcasters = broadcasters;
     this.#listener = listener;
-    this.#dial();
+    this.#search = this.#newSearch("closed");
+    this.#dial(this.#search);
   }
 
   get isOpen() {
@@ -70,9 +82,25 @@ export class Dialler {
     if (this.isOpen) this.#socket?.send(JSON.stringify(message));
   }
 
-  /** Looks for another gateway, and keeps the socket until one opens. */
-  search() {
-    if (!this.searching) this.#dialAfter(0);
+  /**
+   * Looks for another server, and keeps the socket until one opens.
+   * @param {Loss["how"]} how the socket has failed
+   */
+  search(how) {
+    if (this.searching) return;
+    const unanswered = this.#search;
+    const search = (this.#search ??= this.#newSearch(how));
+    if (how === "silent") this.#silences.push(performance.now());
+    this.#dialAfter(search, (urgent) =>
+      unanswered ? search.refused(this.gateway, urgent) : search.firstWait(urgent),
+    );
+  }
+
+  /** Called often. Cuts a watcher's wait short once the page has become urgent. */
+  hurry() {
+    const search = this.#search;
+    if (search && this.searching && !this.#hurried && this.#listener.isUrgent())
+      this.#dialAfter(search, (urgent) => search.firstWait(urgent));
   }
 
   /**
@@ -87,7 +115,7 @@ export class Dialler {
     socket.onopen = () => {
       clearTimeout(timeout);
       if (this.#socket !== present || !isConvenient()) return hangUp(socket);
-      this.#gateways = [...new Set([broadcaster, ...this.#gateways])];
+      this.#broadcasters = [...new Set([broadcaster, ...this.#broadcasters])];
       this.#adopt(socket, broadcaster, false);
     };
   }
@@ -97,29 +125,31 @@ export class Dialler {
     this.#keep(this.#socket);
   }
 
-  /** Hangs up, and looks for another gateway. */
+  /** Hangs up, and looks for another server. */
   drop() {
     if (this.#socket) hangUp(this.#socket);
     this.#socket = null;
-    this.search();
+    this.search("closed");
     this.#listener.lost();
   }
 
-  /** A gateway has answered, so the next search starts with short waits. */
+  /** A server has answered, so the next search starts with short waits. */
   succeeded() {
-    this.#failures = this.#timeouts = 0;
+    if (!this.searching) this.#search = null;
   }
 
   /**
-   * Called often, for as long as the gateway answers but is out of touch with a lot.
+   * Called often, for as long as the server answers but is out of touch with a lot.
    * @param {object} watch the message that asks for the lot
-   * @param {boolean} urgent whether a bidder's lot is about to end
+   * @param {Haste} haste
    */
-  scout(watch, urgent) {
-    const at = this.#gateways.indexOf(this.gateway);
-    const others = [...this.#gateways.slice(at + 1), ...this.#gateways.slice(0, Math.max(0, at))];
+  scout(watch, haste) {
+    const others = [this.#broadcasters, this.#gateways].flatMap((urls) => {
+      const at = urls.indexOf(this.gateway);
+      return [...urls.slice(at + 1), ...urls.slice(0, Math.max(0, at))];
+    });
     // A lone address may be a balancer's, with other gateways behind it.
-    this.#scout.look(others.length ? others : this.#gateways, watch, urgent);
+    this.#scout.look(others.length ? others : [this.gateway], watch, haste);
   }
 
   stopScouting() {
@@ -130,47 +160,70 @@ export class Dialler {
     this.#keep(null);
   }
 
-  /** If enough attempts are under way, the next follows when one of them fails. */
-  #dial() {
-    const gateways = this.#gateways;
-    if (this.#opening.size >= Math.min(new Set(gateways).size, MOST_DIALS)) return;
-    const isTried = (/** @type {string} */ url) => this.#opening.has(url) || this.#failed.has(url);
-    if (gateways.every(isTried)) this.#failed.clear();
-    while (isTried(gateways[this.#turn % gateways.length])) this.#turn++;
-    const gateway = gateways[this.#turn++ % gateways.length];
+  get #addresses() {
+    return [...new Set([...this.#broadcasters, ...this.#gateways])];
+  }
+
+  get #isFull() {
+    return this.#opening.size >= Math.min(this.#addresses.length, MOST_DIALS);
+  }
+
+  /** @param {Loss["how"]} how */
+  #newSearch(how) {
+    this.#silences = this.#silences.filter((at) => performance.now() - at < SILENCES_MS);
+    const loss = { from: this.gateway, how, silences: this.#silences.length };
+    return new Search(this.#addresses, this.#broadcasters, loss);
+  }
+
+  /** @param {Search} search */
+  #dial(search) {
+    this.#makeRoom(search);
+    const gateway = search.next([...this.#opening.keys()], this.#listener.isUrgent());
+    if (gateway) this.#open(search, gateway);
+    this.#dialAfter(search, (urgent) =>
+      search.hedgeWait([...this.#opening.keys()], urgent, this.#isFull),
+    );
+  }
+
+  /**
+   * The oldest dial is the nearest to the head of a queue, so the newest gives way.
+   * @param {Search} search
+   */
+  #makeRoom(search) {
+    const [oldest] = this.#opening;
+    const isHopeless = oldest && performance.now() - oldest[1].since >= HOPELESS_MS;
+    const given = isHopeless ? oldest : this.#isFull && [...this.#opening].at(-1);
+    if (!given) return;
+    hangUp(given[1].socket);
+    this.#opening.delete(given[0]);
+    search.gaveUp(given[0]);
+  }
+
+  /**
+   * @param {Search} search
+   * @param {string} gateway
+   */
+  #open(search, gateway) {
     const bearsToken = this.#refusing.delete(gateway);
     const socket = dial(gateway, bearsToken ? this.#listener.token() : null);
-    this.#opening.set(gateway, socket);
-    const fail = () => {
-      clearTimeout(timeout);
-      hangUp(socket);
-      this.#opening.delete(gateway);
-      this.#failed.add(gateway);
-      this.#dialAfter(0);
-    };
-    const timeout = setTimeout(() => {
-      if (this.#opening.get(gateway) !== socket) return;
-      this.#timeouts++;
-      fail();
-    }, patience(this.#timeouts));
+    this.#opening.set(gateway, { socket, since: performance.now() });
     socket.onopen = () => this.#adopt(socket, gateway, false);
     socket.onclose = () => {
       if (!bearsToken) this.#refusing.add(gateway);
-      // Otherwise those who found a gateway dead would all go on to its neighbour.
-      this.#turn += Math.floor(Math.random() * Math.min(gateways.length - 1, NEAR));
-      fail();
+      hangUp(socket);
+      this.#opening.delete(gateway);
+      this.#dialAfter(search, (urgent) => search.refused(gateway, urgent));
     };
-    this.#dialAfter(HEAD_START_MS);
   }
 
-  /** @param {number} least */
-  #dialAfter(least) {
+  /**
+   * @param {Search} search
+   * @param {(urgent: boolean) => number} wait
+   */
+  #dialAfter(search, wait) {
     clearTimeout(this.#next);
-    const wait = least + backoff(this.#failures + 1);
-    this.#next = setTimeout(() => {
-      this.#failures++;
-      this.#dial();
-    }, wait);
+    this.#hurried = this.#listener.isUrgent();
+    this.#next = setTimeout(() => this.#dial(search), wait(this.#hurried));
   }
 
   /**
@@ -183,7 +236,6 @@ export class Dialler {
     socket.onmessage = (event) => this.#listener.received(event.data);
     socket.onclose = () => this.drop();
     this.gateway = gateway;
-    this.#turn = this.#gateways.indexOf(gateway) + 1;
     this.#listener.opened(scouted);
   }
 
@@ -195,11 +247,10 @@ export class Dialler {
     clearTimeout(this.#next);
     this.#next = undefined;
     this.#scout.stop();
-    for (const socket of [this.#socket, ...this.#opening.values()]) {
+    for (const socket of [this.#socket, ...[...this.#opening.values()].map((it) => it.socket)]) {
       if (socket && socket !== kept) hangUp(socket);
     }
     this.#opening.clear();
-    this.#failed.clear();
     this.#socket = kept;
   }
 }

@@ -1,5 +1,5 @@
 import { Attempts } from "./attempts.js";
-import { backoff } from "./backoff.js";
+import { backoff, URGENT_DOUBLINGS } from "./backoff.js";
 import { BUSY_COPY_AFTER_MS, COPY_AFTER_MS } from "./waits.js";
 
 /** @import { Stream } from "./stream.js" */
@@ -9,8 +9,8 @@ const ATTEMPTS = 4;
 export const COPIES = 2;
 /** The cluster counts as busy for this long after an `overloaded`. */
 const BUSY_MS = 10_000;
-/** Keeps a bid's wait under the 2 s for which a 503 holds its lot open. */
-const URGENT_DOUBLINGS = 4;
+/** Reads that have waited for their stream are spread over this long. */
+const DEFERRED_SPREAD_MS = 2000;
 /** Any other 5xx, such as a proxy's 504, may follow a request that was carried out. */
 const NOT_RECORDED = [
   "no_quorum",
@@ -28,6 +28,7 @@ const SUMS = ["hammer", "premium", "tax", "total"];
  * @property {number} [attempts]
  * @property {number} [copies] how many may join an unanswered attempt, each through the next gateway
  * @property {() => Promise<unknown>} [beforeRetry] holds back each further attempt until it resolves
+ * @property {boolean} [canWait] for the stream, through which alone it then goes
  * @property {AbortSignal} [outdated] cuts short the attempts then open; later ones are still made
  * @property {(stream: Stream, signal: AbortSignal) => Promise<any> | undefined} [onStream] makes
  *   the first attempt, if the stream is sound and can. It gives the stream's message, or null. A
@@ -109,6 +110,18 @@ function answerOf(message) {
 }
 
 /**
+ * Waits for as long as a stream defers reads.
+ * @param {Stream} stream
+ */
+async function defer(stream) {
+  while (stream.defersReads) {
+    await stream.whenReadable();
+    if (!stream.urgent)
+      await new Promise((resolve) => setTimeout(resolve, Math.random() * DEFERRED_SPREAD_MS));
+  }
+}
+
+/**
  * Reads a sum of money that is too large for a number as a bigint.
  * @param {string} name
  * @param {unknown} value
@@ -143,6 +156,7 @@ export class Http {
   #busyUntil = 0;
   /** @type {Stream | undefined} */
   #stream;
+  #canWait = () => false;
 
   /**
    * @param {string[]} gateways their URLs, the preferred one first
@@ -169,9 +183,11 @@ export class Http {
    * Has requests go first to this stream's gateway, and bids and reads on the stream itself. Commands are then
    * copied as bids are, and at once if the stream shows that its gateway has frozen.
    * @param {Stream} stream
+   * @param {() => boolean} canWait whether a read that is made now can wait out the stream's faults
    */
-  useStream(stream) {
+  useStream(stream, canWait = () => false) {
     this.#stream = stream;
+    this.#canWait = canWait;
   }
 
   /** @param {string} gateway */
@@ -188,7 +204,10 @@ export class Http {
   get(target) {
     const { token } = this;
     /** @type {Retrying} */
-    const retrying = { onStream: (stream, signal) => stream.read(target, signal) };
+    const retrying = {
+      canWait: this.#canWait(),
+      onStream: (stream, signal) => stream.read(target, signal),
+    };
     return this.#send("GET", target, {}, retrying).catch((error) => {
       if (!token || error.status !== 401) throw error;
       this.onsignedout();
@@ -273,6 +292,8 @@ export class Http {
    */
   async #send(method, target, request, retrying = {}) {
     const { attempts = ATTEMPTS, copies = 0, beforeRetry, outdated, onStream } = retrying;
+    const own = retrying.canWait && this.#stream?.isSignedInWith(this.token) && this.#stream;
+    if (own && own.defersReads) await defer(own);
     let stream = this.#stream?.sound ? this.#stream : undefined;
     let first = stream ? this.#turnOf(stream.gateway) : this.#turn;
     let shared = stream?.isSignedInWith(this.token);
@@ -321,8 +342,10 @@ export class Http {
         if (!isStreamBack) await made.pause(new Promise((resolve) => setTimeout(resolve, wait)));
         if (!isStreamBack && beforeRetry) await made.pause(Promise.resolve(beforeRetry()));
         // A crowd that took its refused reads to gateways would swamp them with handshakes.
+        if (own) await defer(own);
         const stays = !urgent && answer.code === "overloaded" && stream?.sound;
-        if (!stays) [stream, first] = [undefined, this.#turn];
+        if (own && own.sound && !own.urgent) [stream, shared] = [own, true];
+        else if (!stays) [stream, first] = [undefined, this.#turn];
         if (isStreamBack && mayUseStandby()) [stream, shared] = [standby, true];
         isStreamBack = false;
       }

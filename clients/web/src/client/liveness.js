@@ -74,7 +74,7 @@ export class Liveness {
       if (id >= this.#wokeAt) this.#clock.sample(id, Date.parse(server_time), now);
     } else if (sent_at && this.#clock.known) {
       this.#delay = this.#clock.now() - sent_at;
-      if (Math.abs(this.#delay) > SKEW_MS && now - this.#pingedAt >= LAG_MS) this.#ping();
+      if (Math.abs(this.#delay) > SKEW_MS && now - this.#pingedAt >= LAG_MS) this.ping();
     }
   }
 
@@ -90,7 +90,7 @@ export class Liveness {
     // A hidden tab's timers are slow, so a long quiet alone shows nothing.
     if (this.#pinged)
       return quiet >= SILENCE_MS && sincePing >= SILENCE_MS - (watching ? QUIET_MS : 0);
-    if (sincePing >= REST_MS || (watching && quiet >= QUIET_MS)) this.#ping();
+    if (sincePing >= REST_MS || (watching && quiet >= QUIET_MS)) this.ping();
     return false;
   }
 
@@ -103,7 +103,7 @@ export class Liveness {
     const look = () => {
       const heardAt = this.#heardAt;
       if (performance.now() - heardAt < PROBE_MS) return void (timer = setTimeout(look, PROBE_MS));
-      if (!this.#pinged) this.#ping();
+      if (!this.#pinged) this.ping();
       timer = setTimeout(() => {
         if (this.#heardAt !== heardAt) return look();
         this.faltering = true;
@@ -114,6 +114,13 @@ export class Liveness {
     return () => clearTimeout(timer);
   }
 
+  /** Sends a ping, and returns its `id`. */
+  ping() {
+    const id = this.expectPong();
+    this.#send({ type: "ping", id });
+    return id;
+  }
+
   /** @param {number} now */
   #noticeSleep(now) {
     const before = this.#wallAhead;
@@ -121,10 +128,6 @@ export class Liveness {
     if (this.#wallAhead - before < SLEEP_MS) return;
     this.#wokeAt = now;
     this.#clock.forget();
-    this.#ping();
-  }
-
-  #ping() {
-    this.#send({ type: "ping", id: this.expectPong() });
+    this.ping();
   }
 }

@@ -1,11 +1,25 @@
 import { FIRST_SCOUT_MS, LONGEST_SCOUT_MS } from "./waits.js";
 
+/** A page that has been told not to look still does so now and then, in case nobody else has. */
+const UNASKED_SCOUT_MS = 120_000;
+/** When a lot's owner returns, a scout may hear of it just before the page's own server does. */
+const GRACE_MS = 1000;
+
+/**
+ * How soon a page needs a lot that is out of touch: its bidder has a bid at `stake`, could bid on
+ * one that is `ending`, has the `usual` need, or has been told that it need not look (`none`).
+ * @typedef {"stake" | "ending" | "usual" | "none"} Haste
+ */
+
+/** @param {number} tries made so far */
+const ceiling = (tries) => Math.min(LONGEST_SCOUT_MS, FIRST_SCOUT_MS * 2 ** tries);
+
 /**
  * From half of a growing ceiling to all of it.
  * @param {number} tries made so far
  */
 export function patience(tries) {
-  return (Math.min(LONGEST_SCOUT_MS, FIRST_SCOUT_MS * 2 ** tries) * (1 + Math.random())) / 2;
+  return (ceiling(tries) * (1 + Math.random())) / 2;
 }
 
 /**
@@ -14,7 +28,7 @@ export function patience(tries) {
  */
 export function dial(gateway, token = null) {
   const protocols = token && /^[\w.-]+$/.test(token) ? ["gavel", `bearer.${token}`] : [];
-  const url = `${gateway.replace(/^http/, "ws")}/v1/stream?one_house&clocks`;
+  const url = `${gateway.replace(/^http/, "ws")}/v1/stream?one_house&clocks&touch`;
   const socket = new WebSocket(url, protocols);
   socket.binaryType = "arraybuffer";
   return socket;
@@ -30,14 +44,16 @@ export function hangUp(socket) {
 }
 
 /**
- * Looks for a gateway that is in touch with a lot, while the one in use answers but is not. It asks
- * one at a time for that lot alone, so an outage of the ledgers sets off no stampede.
+ * Looks for a server that is in touch with a lot, while the one in use answers but is not. It asks
+ * one at a time, for that lot alone.
  */
 export class Scout {
   /** @type {WebSocket | null} */
   #socket = null;
-  /** @type {number | null} */
-  #dueAt = null;
+  /** When the present wait began, and its share of the ceiling. @type {{since: number, share: number} | null} */
+  #wait = null;
+  /** The server that has sent the lot, and when. @type {{gateway: string, at: number} | null} */
+  #found = null;
   #tries = 0;
   #onfound;
 
@@ -50,28 +66,44 @@ export class Scout {
    * Called often, for as long as a lot is out of touch.
    * @param {string[]} gateways to try in turn
    * @param {object} watch the message that asks for the lot
-   * @param {boolean} urgent
+   * @param {Haste} haste
    */
-  look(gateways, watch, urgent) {
+  look(gateways, watch, haste) {
     const now = performance.now();
-    this.#dueAt ??= now + patience(0) / (urgent ? 2 : 1);
-    if (now < this.#dueAt) return;
+    if (this.#found) return this.#handOver(haste);
+    this.#wait ??= { since: now, share: (1 + Math.random()) / 2 };
+    if (now - this.#wait.since < this.#wait.share * this.#ceiling(haste)) return;
+    this.#wait = null;
     if (this.#socket) hangUp(this.#socket);
     const gateway = gateways[this.#tries++ % gateways.length];
-    this.#dueAt = now + patience(this.#tries);
     const socket = (this.#socket = dial(gateway));
     socket.onopen = () => socket.send(JSON.stringify(watch));
+    socket.onclose = () => (this.#found = null);
     socket.onmessage = (event) => {
       const { type } = typeof event.data === "string" ? JSON.parse(event.data) : { type: "beat" };
       if (type !== "lot" && type !== "no_lot") return;
-      this.#socket = null;
-      this.#onfound(socket, gateway);
+      this.#found ??= { gateway, at: performance.now() };
+      this.#handOver(haste);
     };
   }
 
   stop() {
     if (this.#socket) hangUp(this.#socket);
-    this.#socket = this.#dueAt = null;
+    this.#socket = this.#wait = this.#found = null;
     this.#tries = 0;
+  }
+
+  /** @param {Haste} haste */
+  #ceiling(haste) {
+    if (haste === "none") return UNASKED_SCOUT_MS;
+    return ceiling(this.#tries) / (haste !== "usual" && this.#tries === 0 ? 2 : 1);
+  }
+
+  /** @param {Haste} haste */
+  #handOver(haste) {
+    const [socket, found] = [this.#socket, this.#found];
+    if (!socket || !found || (haste !== "stake" && performance.now() - found.at < GRACE_MS)) return;
+    this.#socket = null;
+    this.#onfound(socket, found.gateway);
   }
 }

@@ -2,12 +2,12 @@ import { Board } from "./board.js";
 import { Calls } from "./calls.js";
 import { Clock } from "./clock.js";
 import { Dialler } from "./dialler.js";
+import { Gate } from "./gate.js";
 import { gatewaysOf, reorder } from "./gateways.js";
 import { exactSums } from "./http.js";
 import { Liveness } from "./liveness.js";
 import { clocksIn, Updates } from "./updates.js";
-import { ENDING_MS } from "./waits.js";
-import { REQUEST_MS } from "./waits.js";
+import { ENDING_MS, REQUEST_MS } from "./waits.js";
 import { CURRENT, Watches } from "./watches.js";
 
 /** @import { Edition, Notice, Word } from "./types.js" */
@@ -16,7 +16,8 @@ export { CURRENT };
 
 const CHECK_MS = 100;
 const HOT_MS = 1000;
-const STORMY_MS = 10_000;
+/** A crowd may take this long to return, so a bid on a lot that ends sooner is at stake. */
+const STAKE_MS = 60_000;
 /** After a gateway says that it lacks the identity provider's keys. */
 const SIGN_IN_AGAIN_MS = 1000;
 /** Long enough for a crowd that has lost its gateway to have settled. */
@@ -35,7 +36,9 @@ export class Stream {
 
   /** Whether a gateway is answering. */
   connected = false;
-  /** Called whenever a gateway starts to answer. Notices may have been missed before that. */
+  /** Set on a page that must never wait behind a crowd, such as a clerk's. */
+  alwaysUrgent = false;
+  /** Called whenever a new socket starts to answer. Notices may have been missed before that. */
   onconnect = () => {};
   /** @type {(notice: Notice) => void} */
   onnotice = () => {};
@@ -58,9 +61,12 @@ export class Stream {
   #leaving = false;
   /** A broadcaster says while it takes none. */
   #takesBids = true;
-  #tookBids = false;
-  /** @type {Set<() => void>} */
-  #waitingBids = new Set();
+  #waitingBids = new Gate(() => this.takesBids);
+  #waitingReads = new Gate(() => !this.defersReads);
+  /** Whether the socket in use has ever answered. */
+  #hasAnswered = false;
+  /** A pong for an earlier ping may be followed by all that was held up in a silence. */
+  #awaitedPing = 0;
   #signedOut = false;
   /** How many tokens that were sent on this connection have yet to be answered. */
   #signingIn = 0;
@@ -84,9 +90,7 @@ export class Stream {
     this.#sale = sale;
     this.#token = token;
     this.#beat = setInterval(() => this.#check(), CHECK_MS);
-    // Those that are only gateways stay the caller's list, which is reordered in place.
-    const addresses = broadcasters.length ? [...broadcasters, ...gateways] : gateways;
-    this.#dialler = new Dialler(addresses, {
+    this.#dialler = new Dialler(gateways, broadcasters, {
       opened: (scouted) => this.#opened(scouted),
       received: (data) =>
         this.#receive(
@@ -94,6 +98,7 @@ export class Stream {
         ),
       lost: () => this.#doubt(),
       token: () => this.#token,
+      isUrgent: () => this.urgent,
     });
   }
 
@@ -118,9 +123,25 @@ export class Stream {
    * @param {() => void} send
    */
   whenTakingBids(send) {
-    this.#tookBids = this.takesBids;
-    this.#waitingBids.add(send);
-    return () => void this.#waitingBids.delete(send);
+    return this.#waitingBids.wait(send);
+  }
+
+  /** Whether something is at stake: a bid that has no answer, or one on a lot that could soon close. */
+  get urgent() {
+    if (this.alwaysUrgent || this.#waitingBids.anyWaiting) return true;
+    return this.board.bidOn.some((lot) => this.#endsWithin(lot, STAKE_MS));
+  }
+
+  /** Whether a read that can wait should, since a crowd's would jam the gateways that bids need. */
+  get defersReads() {
+    return this.#connections > 0 && !this.sound && !this.urgent;
+  }
+
+  /** Resolves when it stops deferring reads. */
+  whenReadable() {
+    return new Promise((resolve) => {
+      const stop = this.#waitingReads.wait(() => resolve(stop()));
+    });
   }
 
   /** Whether the board may be out of date. */
@@ -131,11 +152,6 @@ export class Stream {
   /** Whether a price has just moved, so that its server may be busy with a storm. */
   get hot() {
     return performance.now() - this.#updatedAt < HOT_MS;
-  }
-
-  /** Whether one did lately, so that a stream which has just opened was lost in a storm. */
-  get stormy() {
-    return performance.now() - this.#updatedAt < STORMY_MS;
   }
 
   /** Whether what arrives has waited long on its way. */
@@ -251,50 +267,51 @@ export class Stream {
     this.#liveness = new Liveness(this.clock, (message) => this.#dialler.send(message));
     this.#updates = new Updates();
     this.#standings = null;
-    this.#leaving = this.#signedOut = false;
+    this.#leaving = this.#signedOut = this.#hasAnswered = false;
     this.#takesBids = true;
     this.#signingIn = this.#token ? 1 : 0;
-    this.#askAfresh(scouted, this.#token || undefined);
-  }
-
-  /**
-   * Has the gateway confirm every lot with its owner.
-   * @param {boolean} isWatching whether it must first end the watches that it has
-   * @param {string} [token]
-   */
-  #askAfresh(isWatching, token) {
-    if (isWatching) this.#send("join", {});
+    if (scouted) this.#send("join", {});
     this.#watches.reset();
-    this.#watches.declare({ token, id: this.#liveness.expectPong() });
+    this.#watches.declare({ token: this.#token || undefined, id: this.#liveness.expectPong() });
   }
 
   #doubt() {
     this.connected = false;
-    this.#tookBids = false;
+    this.#waitingBids.review();
     this.#calls.failAll();
     this.board.onchange();
   }
 
   #check() {
-    if (this.#waitingBids.size) this.#callWaitingBids();
+    this.#waitingBids.review();
+    this.#waitingReads.review();
     const silent = this.#liveness.isSilent(this.#watches.any);
     const { searching } = this.#dialler;
     if (silent && (this.connected || !searching)) return this.#lookElsewhere();
-    if (searching) return;
+    if (searching) return this.#dialler.hurry();
     if (this.#watches.chase()) this.board.onchange();
     const { lost } = this.#watches;
     if (lost === undefined || !this.connected) this.#dialler.stopScouting();
-    else this.#dialler.scout({ type: "join", sale: this.#sale, lots: [lost] }, this.#isAtRisk());
+    else this.#dialler.scout({ type: "join", sale: this.#sale, lots: [lost] }, this.#haste());
   }
 
-  /** Whether a lot that is out of touch could close on this bidder. A live one can at any moment. */
-  #isAtRisk() {
-    const ending = (/** @type {string} */ lot) => {
-      const state = this.board.state(lot);
-      if (state?.status !== "open") return false;
-      return state.ends_at === null || Date.parse(state.ends_at) - this.clock.now() < ENDING_MS;
-    };
-    return this.#token !== null && this.#watches.someStale(ending);
+  /** @returns {import("./scout.js").Haste} */
+  #haste() {
+    if (this.urgent) return "stake";
+    if (this.#watches.outage?.look === false) return "none";
+    const ending = this.#watches.someStale((lot) => this.#endsWithin(lot, ENDING_MS));
+    return this.#token !== null && ending ? "ending" : "usual";
+  }
+
+  /**
+   * Whether a lot could close so soon. A live one can at any moment.
+   * @param {string} lot
+   * @param {number} millis
+   */
+  #endsWithin(lot, millis) {
+    const state = this.board.state(lot);
+    if (state?.status !== "open") return false;
+    return state.ends_at === null || Date.parse(state.ends_at) - this.clock.now() < millis;
   }
 
   /**
@@ -304,7 +321,7 @@ export class Stream {
   #lookElsewhere() {
     // A bid that is stuck in the socket must not arrive after its bidder has given it up.
     if (this.#calls.anyBid) return this.#dialler.drop();
-    this.#dialler.search();
+    this.#dialler.search("silent");
     this.#doubt();
   }
 
@@ -313,18 +330,13 @@ export class Stream {
     this.#liveness.hear(message);
     if (this.#dialler.searching && !this.#leaving) {
       this.#dialler.stay();
-      this.#askAfresh(true);
+      // TCP has lost nothing, so the watches stand.
+      if (this.#hasAnswered) this.#awaitedPing = this.#liveness.ping();
     }
     if (message.key) this.#calls.take(message.key, message);
     else this.#take(message, watchOf(message));
-    if (this.#waitingBids.size) this.#callWaitingBids();
+    this.#waitingBids.review();
     this.board.onchange();
-  }
-
-  #callWaitingBids() {
-    const begins = this.takesBids && !this.#tookBids;
-    this.#tookBids = this.takesBids;
-    if (begins) this.#waitingBids.forEach((send) => send());
   }
 
   /**
@@ -347,6 +359,13 @@ export class Stream {
         return void this.#watches.answered(CURRENT);
       case "stale":
         return this.#watches.takeStale(watch);
+      case "out_of_touch":
+        // A crowd that is told to look must not all find its wait already over.
+        if (!this.urgent && message.look !== this.#watches.outage?.look)
+          this.#dialler.stopScouting();
+        return void (this.#watches.outage = { lot: watch, look: message.look });
+      case "in_touch":
+        return void (this.#watches.outage = null);
       case "signed_in":
         this.#signingIn = Math.max(0, this.#signingIn - 1);
         this.#signedOut = false;
@@ -359,14 +378,14 @@ export class Stream {
       case "answer":
         return this.#calls.take(message.id, message);
       case "pong":
-        return this.#answered();
+        return message.id >= this.#awaitedPing && this.#answered();
       case "bidding":
         return void (this.#takesBids = message.via === "stream");
       case "move":
         return this.#dialler.move(message.to, () => !this.#calls.anyBid && !this.hot);
       case "reconnect":
         this.#leaving = true;
-        return this.#dialler.search();
+        return this.#dialler.search("sent away");
       case "error":
         return this.#takeError(message, watch);
     }
@@ -445,6 +464,8 @@ export class Stream {
     if (this.connected) return;
     this.connected = true;
     this.#dialler.succeeded();
+    if (this.#hasAnswered) return;
+    this.#hasAnswered = true;
     if (this.#connections++ > 0) this.#steerLater();
     this.onconnect();
   }

@@ -34,6 +34,12 @@ function split(lots) {
 export class Watches {
   /** Whether the sale's editions are wanted. */
   editions = false;
+  /**
+   * Set while the server is out of touch with the sale, so that any lot may be out of date. It names
+   * one of them, and says whether to `look` for it elsewhere.
+   * @type {{lot: string, look: boolean} | null}
+   */
+  outage = null;
 
   /** @type {Set<string>} */
   #watched = new Set();
@@ -69,16 +75,18 @@ export class Watches {
   }
 
   get stale() {
-    return this.#stale.size > 0 || this.#editionsRefused;
+    return this.#stale.size > 0 || this.#editionsRefused || this.outage !== null;
   }
 
   /** Whether the gateway has said that it has lost touch with a lot. */
   get outOfTouch() {
+    if (this.outage) return true;
     return [...this.#stale].some((lot) => this.#started.has(lot) && !this.#asked.has(lot));
   }
 
   /** A stale lot that another gateway may have. */
   get lost() {
+    if (this.outage) return this.outage.lot;
     const overdue = performance.now() - BUSY_MS;
     return [...this.#stale].find(
       (lot) => this.#started.has(lot) && (this.#asked.get(lot) ?? overdue) <= overdue,
@@ -87,7 +95,7 @@ export class Watches {
 
   /** @param {(lot: string) => boolean} test */
   someStale(test) {
-    return [...this.#stale].some(test);
+    return [...(this.outage ? this.#watched : this.#stale)].some(test);
   }
 
   /** @param {string} lot */
@@ -149,6 +157,7 @@ export class Watches {
   reset() {
     for (const lots of [this.#started, this.#asked, this.#named, this.#refused]) lots.clear();
     this.#stale = new Set(this.#watched);
+    this.outage = null;
     this.#askAgainAt = Infinity;
   }
 

@@ -106,6 +106,11 @@ export async function untilAnswered(request) {
   }
 }
 
+/** Whether nobody has just touched the page, so that a read which it makes now is its own idea. */
+export function isUnattended() {
+  return !navigator.userActivation?.isActive;
+}
+
 /** The id of the sale that the page's address names. */
 export function saleId() {
   return decodeURIComponent(location.pathname.split("/")[2]);

@@ -5,7 +5,7 @@ import { fill, h, setText } from "../common/dom.js";
 import { Editions } from "../common/editions.js";
 import { Money } from "../common/money.js";
 import { noticeLine } from "../common/notice.js";
-import { boot, coalesced, keepDrawn, saleOfPage } from "../common/page.js";
+import { boot, coalesced, isUnattended, keepDrawn, saleOfPage } from "../common/page.js";
 import { channel, estimate, headline, lotNumber, progress } from "../common/words.js";
 
 const SALE_POLL_MS = 2000;
@@ -17,7 +17,7 @@ boot(async (http) => {
   const money = new Money(sale);
   const stream = new Stream(http.gateways, sale.sale);
   const catalogue = new Catalogue(http, sale.sale, stream.board);
-  http.useStream(stream);
+  http.useStream(stream, isUnattended);
   stream.onconnect = () => {
     catalogue.retry();
   };

@@ -4,7 +4,9 @@ import gavel.client.Answer;
 import gavel.client.Json;
 import gavel.load.trace.Violation.Promise;
 import gavel.load.wire.Network;
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.List;
 import java.util.function.BiPredicate;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.node.StringNode;
@@ -19,6 +21,8 @@ final class Account {
   private static final long LEAD_POLL_MICROS = 3_000_000;
   private static final long OTHER_LEAD_POLL_MICROS = 15_000_000;
   private static final long READ_AGAIN_MICROS = 5_000_000;
+  private static final long AFTER_RETURN_MICROS = 20_000_000;
+  private static final long DEFERRED_SPREAD_MICROS = 2_000_000;
   private static final int ATTEMPTS = 4;
 
   /** Told how a read on the stream ended. The status is zero if no answer came. */
@@ -38,7 +42,11 @@ final class Account {
   /** The gateways to which a browser would hold a connection. */
   private final BitSet reached = new BitSet();
 
+  /** The attempts that wait for the stream. */
+  private final List<Runnable> deferred = new ArrayList<>(0);
+
   private String token = "";
+  private boolean hasReadBids;
   private int turn;
   private long bidsReadAt;
   private boolean hasPaddle;
@@ -77,7 +85,7 @@ final class Account {
     Runnable poll =
         () -> {
           skippedPoll = page.isHot() && !skippedPoll;
-          if (!skippedPoll) {
+          if (!skippedPoll && !page.defersReads()) {
             registration.refresh();
           }
           pollAt(due + POLL_MICROS);
@@ -96,9 +104,20 @@ final class Account {
     bids.refresh();
   }
 
-  void readOnConnecting(boolean inStorm) {
-    if (inStorm && !board.hasBids()) {
-      long wait = network.random().nextLong(READ_AGAIN_MICROS, 2 * READ_AGAIN_MICROS);
+  /** Called often. */
+  void resumeReads() {
+    if (!deferred.isEmpty() && !page.defersReads()) {
+      for (Runnable attempt : deferred) {
+        long wait = page.isUrgent() ? 0 : network.random().nextLong(DEFERRED_SPREAD_MICROS);
+        network.reactor().at(network.reactor().now() + wait, attempt);
+      }
+      deferred.clear();
+    }
+  }
+
+  void readOnConnecting() {
+    if (hasReadBids && !board.hasBids()) {
+      long wait = network.random().nextLong(AFTER_RETURN_MICROS, 3 * AFTER_RETURN_MICROS);
       network.reactor().at(network.reactor().now() + wait, this::readBids);
     } else {
       readBids();
@@ -119,6 +138,7 @@ final class Account {
   }
 
   private boolean takeBids(int status, JsonNode answer) {
+    hasReadBids = true;
     JsonNode listed = answer.path("registration");
     if (!listed.isObject() && (listed.isMissingNode() || hasPaddle)) {
       registration.refresh();
@@ -148,6 +168,7 @@ final class Account {
     private boolean running;
     private boolean wanted;
     private int runs;
+    private boolean canWait;
 
     /** Whether the page knew of a paddle when it last sent this. */
     private boolean askedWithPaddle;
@@ -162,7 +183,19 @@ final class Account {
       if (!running && !isGuest()) {
         running = true;
         runs++;
-        attemptOnStream(1);
+        canWait = !page.isAttended();
+        attemptInTime(1, true);
+      }
+    }
+
+    /** One that can wait goes only on the stream, unless the page is urgent. */
+    private void attemptInTime(int number, boolean triesStream) {
+      if (canWait && page.defersReads()) {
+        deferred.add(() -> attemptInTime(number, triesStream));
+      } else if (triesStream || (canWait && !page.isUrgent())) {
+        attemptOnStream(number);
+      } else {
+        attempt(number, turn);
       }
     }
 
@@ -218,9 +251,7 @@ final class Account {
       pages.countRead(true);
       turn = Math.max(turn, at + 1);
       if (number < ATTEMPTS) {
-        Runnable again =
-            stays ? () -> attemptOnStream(number + 1) : () -> attempt(number + 1, turn);
-        network.reactor().at(network.backoff(number), again);
+        network.reactor().at(network.backoff(number), () -> attemptInTime(number + 1, stays));
         return;
       }
       int run = runs;

@@ -51,6 +51,7 @@ final class Board {
 
   private long leads;
   private long bidOn;
+  private long saved;
 
   Board(Messages messages, Page.Visit visit, Client.Listener listener) {
     this.messages = messages;
@@ -139,8 +140,26 @@ final class Board {
         new Update(0, 0, clock.version(), old.bids(), old.price(), old.ask(), clock.endsAt()));
   }
 
+  /** Whether the bidder has a saved bid. */
   boolean hasBids() {
-    return bidOn != 0;
+    return saved != 0;
+  }
+
+  /** The lots on which they have one. */
+  long saved() {
+    return saved;
+  }
+
+  /** Whether any of these lots is open, and ends before this time on the server's clock. */
+  boolean anyEndsBefore(long lots, long millis) {
+    for (int lot = 1; lot <= runLots && lots >>> lot != 0; lot++) {
+      Message last = (lots & bit(lot)) == 0 ? null : states[lot];
+      State state = last == null ? null : last.state();
+      if (state != null && !state.closed() && state.endsAt() < millis) {
+        return true;
+      }
+    }
+    return false;
   }
 
   void noteBid(int lot) {
@@ -203,6 +222,7 @@ final class Board {
       ledAt[lot] = Math.max(ledAt[lot], receipt.path("version").asLong());
       endLead(lot);
     }
+    saved |= bit(lot);
     long known = bidAt[lot];
     long version = receipt.path("version").asLong();
     bidAt[lot] = Math.max(known, version);
@@ -224,6 +244,7 @@ final class Board {
       return false;
     }
     State state = State.of(bid.path("lot"));
+    saved |= bit(lot);
     bidAt[lot] = Math.max(bidAt[lot], state.version());
     messages.sight(firstIndex + lot - 1, state);
     tell(bid.path("standing").asString(""), lot, state.version());

@@ -1,6 +1,7 @@
 package gavel.load.page;
 
 import java.net.URI;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -45,18 +46,23 @@ final class Browser {
     broadcasters = Stream.concat(Stream.of(broadcaster), broadcasters.stream()).distinct().toList();
   }
 
-  int knownStreams() {
-    return broadcasters.size() + lineUp.size();
+  List<Integer> broadcasters() {
+    return broadcasters;
   }
 
-  int streamAt(int turn) {
-    int at = turn % knownStreams();
-    return at < broadcasters.size() ? broadcasters.get(at) : lineUp.get(at - broadcasters.size());
+  List<Integer> streamServers() {
+    return Stream.concat(broadcasters.stream(), lineUp.stream()).toList();
   }
 
-  int streamTurnOf(int server) {
-    int at = broadcasters.indexOf(server);
-    return at >= 0 ? at : broadcasters.size() + turnOf(server);
+  /** The order in which a page that is at this server scouts the others. */
+  List<Integer> othersThan(int server) {
+    List<Integer> others = new ArrayList<>();
+    for (List<Integer> kind : List.of(broadcasters, lineUp)) {
+      int at = kind.indexOf(server);
+      others.addAll(kind.subList(at + 1, kind.size()));
+      others.addAll(kind.subList(0, Math.max(0, at)));
+    }
+    return others;
   }
 
   int knownGateways() {

@@ -1,41 +1,57 @@
 package gavel.load.page;
 
-import gavel.client.LotStream;
+import gavel.load.page.Search.Loss;
 import gavel.load.wire.Messages.Message;
 import gavel.load.wire.Network;
 import gavel.load.wire.StreamSocket;
 import gavel.load.wire.Update;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps a page's stream open, as {@code client/dialler.js} and {@code client/scout.js} do. */
 final class Dialler {
-  private static final long HEAD_START_MICROS = LotStream.HEAD_START.toNanos() / 1000;
-  private static final long FIRST_BACKOFF_MICROS = 200_000;
-  private static final long LONGEST_BACKOFF_MICROS = 5_000_000;
   private static final int MOST_DIALS = 3;
-  private static final int NEAR = 4;
   private static final long MOVE_MICROS = 2_000_000;
+  private static final long HOPELESS_MICROS = 40_000_000;
+  private static final long SILENCES_MICROS = 60_000_000;
   private static final long FIRST_SCOUT_MICROS = 4_000_000;
   private static final int SCOUT_DOUBLINGS = 2;
+  private static final long UNASKED_SCOUT_MICROS = 120_000_000;
+  private static final long GRACE_MICROS = 1_000_000;
+
+  /** How soon a page needs a lot that is out of touch. */
+  enum Haste {
+    STAKE,
+    ENDING,
+    USUAL,
+    NONE
+  }
+
+  private interface Wait {
+    long micros(boolean urgent);
+  }
 
   private final Page page;
   private final Pages pages;
   private final Network network;
   private final Browser browser;
   private final int receiveBuffer;
+
+  /** Oldest first. */
   private final List<Dial> opening = new ArrayList<>(1);
 
-  /** The gateways that have failed in this search, which wait until the rest have. */
-  private final List<Integer> failed = new ArrayList<>();
+  /** When the stream lately fell silent. */
+  private final List<Long> silences = new ArrayList<>(0);
 
   private @Nullable Dial inUse;
-  private int turn;
-  private int failures;
-  private int timeouts;
+  private int last = Search.NONE;
+
+  /** It lasts until a server has answered. */
+  private @Nullable Search search;
+
   private boolean searching;
+  private boolean hurried;
 
   /** Timers cannot be cancelled, so only the one with this number dials. */
   private int timer;
@@ -44,7 +60,8 @@ final class Dialler {
   private @Nullable Dial scout;
   private List<String> scoutAsks = List.of();
   private int scouts;
-  private long scoutAt = Page.NEVER;
+  private long scoutWaitsSince = Page.NEVER;
+  private double scoutShare;
 
   Dialler(Page page, Pages pages, Browser browser, int receiveBuffer) {
     this.page = page;
@@ -63,34 +80,76 @@ final class Dialler {
     return inUse != null && !searching;
   }
 
-  /** Dials the next gateway, and goes on to further ones until a stream opens. */
-  void dial() {
-    if (opening.size() >= Math.min(browser.knownStreams(), MOST_DIALS)) {
+  /** Dials as a page does that has just been loaded, beginning with any server that it had. */
+  void begin() {
+    Search first = new Search(network, browser, Search.NONE, Loss.CLOSED, 0);
+    if (last != Search.NONE) {
+      first.beginAt(last);
+    }
+    search = first;
+    dial(first);
+  }
+
+  /** Looks for another server, and keeps the stream until one opens. */
+  void search(Loss how) {
+    if (searching) {
       return;
     }
-    if (IntStream.range(0, browser.knownStreams()).allMatch(this::isTried)) {
-      failed.clear();
+    Search unanswered = search;
+    silences.removeIf(at -> now() - at >= SILENCES_MICROS);
+    Search next =
+        unanswered == null ? new Search(network, browser, last, how, silences.size()) : unanswered;
+    search = next;
+    if (how == Loss.SILENT) {
+      silences.add(now());
     }
-    while (isTried(turn)) {
-      turn++;
-    }
-    long wait = patience(timeouts);
-    Dial dial = new Dial(browser.streamAt(turn++));
-    opening.add(dial);
-    network.reactor().at(network.reactor().now() + wait, dial::timeOut);
-    dialAfter(HEAD_START_MICROS);
+    dialAfter(next, unanswered == null ? next::firstWait : urgent -> next.refused(last, urgent));
   }
 
-  private boolean isTried(int at) {
-    int gateway = browser.streamAt(at);
-    return failed.contains(gateway) || opening.stream().anyMatch(each -> each.gateway == gateway);
+  /** Called often. Cuts a watcher's wait short once the page has become urgent. */
+  void hurry() {
+    if (search != null && searching && !hurried && page.isUrgent()) {
+      dialAfter(search, search::firstWait);
+    }
   }
 
-  /** Looks for another gateway, and keeps the stream until one opens. */
-  void search() {
-    if (!searching) {
-      dialAfter(0);
+  private void dial(Search by) {
+    boolean isHopeless = !opening.isEmpty() && now() - opening.getFirst().since >= HOPELESS_MICROS;
+    if (isHopeless || isFull()) {
+      Dial given = isHopeless ? opening.removeFirst() : opening.removeLast();
+      hangUp(given);
+      by.gaveUp(given.gateway);
     }
+    int server = by.next(waiting(), page.isUrgent());
+    if (server != Search.NONE) {
+      opening.add(new Dial(server));
+    }
+    dialAfter(by, urgent -> by.hedgeWait(waiting(), urgent, isFull()));
+  }
+
+  private List<Integer> waiting() {
+    return opening.stream().map(each -> each.gateway).toList();
+  }
+
+  private boolean isFull() {
+    return opening.size() >= Math.min(browser.streamServers().size(), MOST_DIALS);
+  }
+
+  private void dialAfter(Search by, Wait wait) {
+    searching = true;
+    hurried = page.isUrgent();
+    int number = ++timer;
+    Runnable again =
+        () -> {
+          if (timer == number) {
+            dial(by);
+          }
+        };
+    network.reactor().at(now() + wait.micros(hurried), again);
+  }
+
+  private long now() {
+    return network.reactor().now();
   }
 
   /** Changes to a broadcaster that has more room, if the run was given it and it opens soon. */
@@ -99,39 +158,23 @@ final class Dialler {
       hangUp(mover);
       Dial dial = new Dial(broadcaster);
       mover = dial;
-      network.reactor().at(network.reactor().now() + MOVE_MICROS, dial::stopMoving);
+      network.reactor().at(now() + MOVE_MICROS, dial::stopMoving);
     }
   }
 
-  private void dialAfter(long least) {
-    searching = true;
-    int number = ++timer;
-    Runnable again =
-        () -> {
-          if (timer == number) {
-            failures++;
-            dial();
-          }
-        };
-    long most = Math.min(LONGEST_BACKOFF_MICROS, FIRST_BACKOFF_MICROS << Math.min(failures, 30));
-    network.reactor().at(network.reactor().now() + least + network.random().nextLong(most), again);
-  }
-
-  /** Leaves the stream open and unread for good. The next dial is to the same gateway. */
+  /** Leaves the stream open and unread for good. */
   void abandon() {
     if (inUse != null) {
       Dial gone = inUse;
       keep(gone);
       gone.socket.setReading(false);
-      turn = browser.streamTurnOf(gone.gateway);
       inUse = null;
     }
   }
 
-  /** A gateway has answered a ping, so the next search starts with short waits. */
-  void resetBackoff() {
-    failures = 0;
-    timeouts = 0;
+  /** A server has answered a ping, so the next search starts with short waits. */
+  void succeeded() {
+    search = searching ? search : null;
   }
 
   /** Reads whatever has arrived on the stream. */
@@ -141,32 +184,38 @@ final class Dialler {
     }
   }
 
-  /** Asked often while a lot is stale. */
-  boolean isScoutDue(long now) {
-    if (scoutAt == Page.NEVER) {
-      scoutAt = now + patience(scouts);
+  /** Called often while a lot is stale. Asks another server for it, and moves if that has it. */
+  void scout(int lot, Haste haste) {
+    if (scout != null && scout.found != null) {
+      scout.handOver(haste == Haste.STAKE);
+      return;
     }
-    return now >= scoutAt;
+    if (scoutWaitsSince == Page.NEVER) {
+      scoutWaitsSince = now();
+      scoutShare = network.random().nextDouble(0.5, 1);
+    }
+    if (now() - scoutWaitsSince >= scoutShare * scoutCeiling(haste)) {
+      scoutWaitsSince = Page.NEVER;
+      hangUp(scout);
+      List<Integer> others = browser.othersThan(last);
+      scout = new Dial(others.isEmpty() ? last : others.get(scouts % others.size()));
+      scouts++;
+      scoutAsks = page.scoutAsks(lot);
+    }
   }
 
-  /** Asks a gateway other than this one for a lot, and moves there if it gives the state. */
-  void scout(List<String> messages, int gateway) {
-    hangUp(scout);
-    int others = Math.max(1, browser.knownStreams() - 1);
-    scout = new Dial(browser.streamAt(browser.streamTurnOf(gateway) + 1 + scouts++ % others));
-    scoutAsks = messages;
-    scoutAt = network.reactor().now() + patience(scouts);
-  }
-
-  private long patience(int tries) {
-    long most = FIRST_SCOUT_MICROS << Math.min(tries, SCOUT_DOUBLINGS);
-    return network.random().nextLong(most / 2, most);
+  private long scoutCeiling(Haste haste) {
+    if (haste == Haste.NONE) {
+      return UNASKED_SCOUT_MICROS;
+    }
+    long ceiling = FIRST_SCOUT_MICROS << Math.min(scouts, SCOUT_DOUBLINGS);
+    return haste != Haste.USUAL && scouts == 0 ? ceiling / 2 : ceiling;
   }
 
   void stopScouting() {
     hangUp(scout);
     scout = null;
-    scoutAt = Page.NEVER;
+    scoutWaitsSince = Page.NEVER;
     scouts = 0;
   }
 
@@ -179,7 +228,6 @@ final class Dialler {
     mover = null;
     opening.forEach(this::hangUp);
     opening.clear();
-    failed.clear();
     stopScouting();
     searching = false;
     timer++;
@@ -193,11 +241,17 @@ final class Dialler {
 
   private final class Dial implements StreamSocket.Listener {
     final int gateway;
+    final long since = now();
     final StreamSocket socket;
+
+    /** A scout's latest state, and when it had the first. */
+    @Nullable Message found;
+
+    long foundAt;
 
     Dial(int gateway) {
       this.gateway = gateway;
-      pages.countDial();
+      pages.countDial(gateway);
       socket =
           StreamSocket.open(
               network.reactor(),
@@ -207,15 +261,6 @@ final class Dialler {
               this);
     }
 
-    void timeOut() {
-      if (opening.remove(this)) {
-        timeouts++;
-        failed.add(gateway);
-        socket.close();
-        dialAfter(0);
-      }
-    }
-
     void stopMoving() {
       if (equals(mover)) {
         mover = null;
@@ -223,15 +268,24 @@ final class Dialler {
       }
     }
 
+    void handOver(boolean atOnce) {
+      Message state = found;
+      if (state != null && (atOnce || now() - foundAt >= GRACE_MICROS)) {
+        adopt();
+        page.keepBase(state);
+      }
+    }
+
     private void adopt() {
       boolean scouted = equals(scout);
       keep(this);
-      turn = browser.streamTurnOf(gateway) + 1;
+      last = gateway;
       page.opened(gateway, scouted);
     }
 
     @Override
     public void opened() {
+      pages.countOpening();
       if (equals(scout)) {
         scoutAsks.forEach(socket::send);
       } else if (!equals(mover)) {
@@ -247,15 +301,14 @@ final class Dialler {
     @Override
     public void message(byte[] data, int from, int to) {
       Message message = network.messages().read(data, from, to);
-      if (equals(scout)) {
-        if (message.state() != null) {
-          adopt();
-          page.keepBase(message);
-        }
-        return;
+      if (!equals(scout)) {
+        heard();
+        page.receive(message);
+      } else if (message.state() != null) {
+        foundAt = found == null ? now() : foundAt;
+        found = message;
+        handOver(page.isUrgent());
       }
-      heard();
-      page.receive(message);
     }
 
     @Override
@@ -281,16 +334,14 @@ final class Dialler {
 
     @Override
     public void lost() {
+      found = null;
+      Search by = search;
       if (equals(inUse)) {
         inUse = null;
+        search(Loss.CLOSED);
         page.lost();
-        dialAfter(0);
-      } else if (opening.remove(this)) {
-        failed.add(gateway);
-        if (browser.knownStreams() > 2) {
-          turn += network.random().nextInt(Math.min(browser.knownStreams() - 1, NEAR));
-        }
-        dialAfter(0);
+      } else if (opening.remove(this) && by != null) {
+        dialAfter(by, urgent -> by.refused(gateway, urgent));
       }
     }
   }

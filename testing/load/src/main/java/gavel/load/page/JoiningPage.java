@@ -53,20 +53,12 @@ final class JoiningPage extends Page {
     openedAt = heardAt;
     delay = 0;
     board.forgetStandings();
-    askAfresh(scouted, account.isGuest() ? "" : ",\"token\":\"" + account.token() + "\"");
-  }
-
-  @Override
-  void resume() {
-    askAfresh(true, "");
-  }
-
-  private void askAfresh(boolean isWatching, String token) {
-    if (isWatching) {
+    if (scouted) {
       send(Say.join(visit.sale(), ""));
     }
     refused = 0;
     expect(watched);
+    String token = account.isGuest() ? "" : ",\"token\":\"" + account.token() + "\"";
     declare(token + ",\"id\":" + expectPong());
   }
 

@@ -33,8 +33,13 @@ public abstract sealed class Page implements Client permits JoiningPage {
 
   static final long SILENCE_MICROS = 3_000_000;
 
-  /** A stream that opens within this long of {@link #hotUntil} was lost in a storm. */
-  private static final long STORMY_MICROS = 9_000_000;
+  /** A bid is at stake on a lot that ends so soon. */
+  private static final long STAKE_MICROS = 60_000_000;
+
+  private static final long ENDING_MICROS = 6_000_000;
+
+  /** A browser counts a page as attended for this long after a tap. */
+  private static final long ATTENDED_MICROS = 5_000_000;
 
   /** The cluster counts as busy for this long after an {@code overloaded}. */
   private static final long BUSY_MICROS = 10_000_000;
@@ -102,6 +107,21 @@ public abstract sealed class Page implements Client permits JoiningPage {
   boolean pinged;
 
   boolean answering;
+
+  /** Whether the stream in use has ever answered, and whether any has. */
+  private boolean hasAnswered;
+
+  private boolean hasConnected;
+
+  /** A pong for an earlier ping may be followed by all that was held up in a silence. */
+  private double awaitedPing;
+
+  /** While the server is out of touch with the sale, a lot that it has named. Otherwise -1. */
+  private int outOfTouch = -1;
+
+  private boolean toldToLook;
+  private int bidsInHand;
+  private long attendedUntil = Long.MIN_VALUE;
   private boolean joined;
   private boolean frozen;
   private boolean faltering;
@@ -130,9 +150,6 @@ public abstract sealed class Page implements Client permits JoiningPage {
 
   /** Signs in and asks for everything. A {@code scouted} stream is watching a lot already. */
   abstract void greet(boolean scouted);
-
-  /** Asks for everything again, on a stream that was silent and has spoken. */
-  abstract void resume();
 
   abstract void sendWatches(long lots);
 
@@ -197,7 +214,7 @@ public abstract sealed class Page implements Client permits JoiningPage {
     if (!joined) {
       account.startPolling(visit.age());
     }
-    dialler.dial();
+    dialler.begin();
   }
 
   /** Goes without a word, as a phone does in a tunnel. */
@@ -259,7 +276,33 @@ public abstract sealed class Page implements Client permits JoiningPage {
   }
 
   public boolean isSound() {
-    return answering && !faltering && !leaving && (stale & ~unanswered) == 0;
+    return answering && !faltering && !leaving && outOfTouch < 0 && (stale & ~unanswered) == 0;
+  }
+
+  /** The bidder has tapped, and the bid is in hand until {@link #release}. */
+  public void hold() {
+    bidsInHand++;
+    attendedUntil = reactor.now() + ATTENDED_MICROS;
+  }
+
+  public void release() {
+    bidsInHand--;
+  }
+
+  boolean isUrgent() {
+    return bidsInHand > 0 || bids.isAnyWaiting() || endsWithin(board.saved(), STAKE_MICROS);
+  }
+
+  boolean isAttended() {
+    return reactor.now() < attendedUntil;
+  }
+
+  boolean defersReads() {
+    return hasConnected && !isSound() && !isUrgent();
+  }
+
+  private boolean endsWithin(long lots, long micros) {
+    return board.anyEndsBefore(lots, (reactor.now() + serverAhead + micros) / 1000);
   }
 
   /** The gateway through which to try a bid that these have not answered. */
@@ -322,11 +365,22 @@ public abstract sealed class Page implements Client permits JoiningPage {
     leaving = false;
     takesBids = true;
     pings.clear();
+    hasAnswered = false;
+    outOfTouch = -1;
     if (joined) {
       doubt();
+      stale = watched;
     }
     signInAgainAt = NEVER;
     greet(scouted);
+  }
+
+  /** A silent stream has spoken. TCP has lost nothing, so its watches stand. */
+  void resume() {
+    if (hasAnswered) {
+      awaitedPing = expectPong();
+      send(Say.ping(awaitedPing));
+    }
   }
 
   void signIn() {
@@ -386,7 +440,9 @@ public abstract sealed class Page implements Client permits JoiningPage {
       // The worker's own delay in reading must not pass for the gateway's silence.
       dialler.poll();
     }
+    account.resumeReads();
     if (!dialler.isSettled()) {
+      dialler.hurry();
       return;
     }
     chaseLots(now);
@@ -398,7 +454,7 @@ public abstract sealed class Page implements Client permits JoiningPage {
       }
       doubt();
       listener.lost(heardAt);
-      dialler.search();
+      dialler.search(Search.Loss.SILENT);
     } else if (!pinged && isPingDue(now)) {
       ping();
     }
@@ -418,11 +474,22 @@ public abstract sealed class Page implements Client permits JoiningPage {
     }
     boolean mayBeBusy = now - askedAt < SLOW_ANSWER_MICROS;
     long lost = stale & ~refused & ~(mayBeBusy ? unanswered & ~toldStale : 0);
-    if (lost == 0 || !answering) {
+    if ((lost == 0 && outOfTouch < 0) || !answering) {
       dialler.stopScouting();
-    } else if (dialler.isScoutDue(now)) {
-      dialler.scout(scoutAsks(Long.numberOfTrailingZeros(lost)), gateway);
+    } else {
+      dialler.scout(outOfTouch < 0 ? Long.numberOfTrailingZeros(lost) : outOfTouch, haste());
     }
+  }
+
+  private Dialler.Haste haste() {
+    if (isUrgent()) {
+      return Dialler.Haste.STAKE;
+    }
+    if (outOfTouch >= 0 && !toldToLook) {
+      return Dialler.Haste.NONE;
+    }
+    boolean ending = endsWithin(outOfTouch < 0 ? stale : watched, ENDING_MICROS);
+    return ending && !account.isGuest() ? Dialler.Haste.ENDING : Dialler.Haste.USUAL;
   }
 
   void lost() {
@@ -432,7 +499,6 @@ public abstract sealed class Page implements Client permits JoiningPage {
 
   void doubt() {
     answering = false;
-    stale = watched;
     bids.failAll();
   }
 
@@ -485,6 +551,11 @@ public abstract sealed class Page implements Client permits JoiningPage {
           listener.stale();
         }
       }
+      case "out_of_touch" -> takeOutage(lot, message.json().path("look").asBoolean());
+      case "in_touch" -> {
+        outOfTouch = -1;
+        tellIfCurrent();
+      }
       case "leading", "outbid", "won", "passed" -> {
         board.takeNotice(lot, message);
         account.readBids();
@@ -495,10 +566,19 @@ public abstract sealed class Page implements Client permits JoiningPage {
           dialler.move(pages.lineUps.broadcasterAt(message.json().path("to").asString()));
       case "reconnect" -> {
         leaving = true;
-        dialler.search();
+        dialler.search(Search.Loss.SENT_AWAY);
       }
       default -> board.reject(message);
     }
+  }
+
+  private void takeOutage(int lot, boolean look) {
+    if (!isUrgent() && (outOfTouch < 0 || look != toldToLook)) {
+      dialler.stopScouting();
+    }
+    outOfTouch = lot;
+    toldToLook = look;
+    listener.stale();
   }
 
   /** Nothing more is awaited of this lot. */
@@ -512,7 +592,11 @@ public abstract sealed class Page implements Client permits JoiningPage {
     unanswered &= ~bit(lot);
     stale &= ~bit(lot);
     refused &= ~bit(lot);
-    if (unanswered != 0) {
+    tellIfCurrent();
+  }
+
+  private void tellIfCurrent() {
+    if (unanswered != 0 || outOfTouch >= 0 || (hasAnswered && (!answering || stale != 0))) {
       return;
     }
     listener.current();
@@ -530,12 +614,19 @@ public abstract sealed class Page implements Client permits JoiningPage {
       return;
     }
     setClock(pong, loadedAt + Math.round(id * 1e3));
-    if (!answering) {
-      answering = true;
-      dialler.resetBackoff();
-      account.prefer(gateway);
-      account.readOnConnecting(hotUntil > 0 && heardAt - hotUntil < STORMY_MICROS);
+    if (answering || id < awaitedPing) {
+      return;
     }
+    answering = true;
+    dialler.succeeded();
+    if (hasAnswered) {
+      tellIfCurrent();
+      return;
+    }
+    hasAnswered = true;
+    hasConnected = true;
+    account.prefer(gateway);
+    account.readOnConnecting();
   }
 
   private void takeError(int lot, Message error) {

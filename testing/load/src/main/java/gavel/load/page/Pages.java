@@ -44,6 +44,8 @@ public final class Pages {
   private boolean steered;
   private boolean onlyListed;
   private int dialled;
+  private int dialledGateways;
+  private int opened;
   private int refused;
   private int reads;
   private int failedReads;
@@ -185,8 +187,15 @@ public final class Pages {
     }
   }
 
-  void countDial() {
-    dialled += network.reactor().now() >= start ? 1 : 0;
+  void countDial(int server) {
+    if (network.reactor().now() >= start) {
+      dialled++;
+      dialledGateways += server < network.gateways().size() ? 1 : 0;
+    }
+  }
+
+  void countOpening() {
+    opened += network.reactor().now() >= start ? 1 : 0;
   }
 
   void countRefusal() {
@@ -194,7 +203,7 @@ public final class Pages {
   }
 
   public Streams streams() {
-    return new Streams(dialled, refused);
+    return new Streams(dialled, dialledGateways, opened, refused);
   }
 
   public Reads reads() {

@@ -17,6 +17,11 @@ final class LinkFigures {
     figures.spread("current_again", waits(watchers));
     figures.put("watcher_dials", watchers.streams().dialled());
     figures.put("watcher_dials_refused", watchers.streams().refused());
+    figures.put("watcher_dials_at_gateways", watchers.streams().atGateways());
+    figures.put("watcher_dials_opened", watchers.streams().opened());
+    int pages = Math.max(1, recording.workload().watchers());
+    figures.put(
+        "dials_per_watcher", Math.round(100.0 * watchers.streams().dialled() / pages) / 100.0);
     figures.put("stale_notices", watchers.staleNotices());
     Plan plan = recording.workload().plan();
     if (plan.arrivals().newcomers() == 0) {

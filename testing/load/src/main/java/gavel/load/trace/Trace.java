@@ -147,7 +147,7 @@ public record Trace(
       int staleNotices,
       Streams streams,
       List<Recovery> recoveries) {
-    public static final Links NONE = new Links(0, Map.of(), 0, 0, new Streams(0, 0), List.of());
+    public static final Links NONE = new Links(0, Map.of(), 0, 0, Streams.NONE, List.of());
 
     public Links plus(Links other) {
       Map<Long, Integer> all = new TreeMap<>(waits);
@@ -157,8 +157,7 @@ public record Trace(
           all,
           unrecovered + other.unrecovered,
           staleNotices + other.staleNotices,
-          new Streams(
-              streams.dialled + other.streams.dialled, streams.refused + other.streams.refused),
+          streams.plus(other.streams),
           Stream.concat(recoveries.stream(), other.recoveries.stream()).toList());
     }
   }
@@ -178,8 +177,23 @@ public record Trace(
     }
   }
 
-  /** The streams that pages dialled after the start, and the handshakes that got an error. */
-  public record Streams(int dialled, int refused) {}
+  /**
+   * The streams that pages dialled after the start.
+   *
+   * @param opened those that finished their handshakes
+   * @param refused those whose handshakes got an error
+   */
+  public record Streams(int dialled, int atGateways, int opened, int refused) {
+    public static final Streams NONE = new Streams(0, 0, 0, 0);
+
+    Streams plus(Streams other) {
+      return new Streams(
+          dialled + other.dialled,
+          atGateways + other.atGateways,
+          opened + other.opened,
+          refused + other.refused);
+    }
+  }
 
   /** From the first of some watchers losing its connection until all held every lot again. */
   public record Recovery(Cohort cohort, long from, long to, int watchers) {

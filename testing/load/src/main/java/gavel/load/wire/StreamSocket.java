@@ -59,7 +59,7 @@ public final class StreamSocket extends Connection {
       Listener listener) {
     StreamSocket socket = new StreamSocket(reactor, listener);
     byte[] request =
-        ("GET /v1/stream?one_house&clocks HTTP/1.1\r\nHost: "
+        ("GET /v1/stream?one_house&clocks&touch HTTP/1.1\r\nHost: "
                 + gateway.getHostString()
                 + "\r\nUpgrade: websocket\r\nConnection: Upgrade\r\nSec-WebSocket-Version: 13\r\n"
                 + headers

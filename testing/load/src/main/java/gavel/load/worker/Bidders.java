@@ -289,6 +289,10 @@ final class Bidders implements Crowd {
       reuses.put(sending.bid().id(), sending);
       return;
     }
+    if (sending.failures == 0 && senders.get(sending.bid().bidder()) instanceof Sender.OnPage on) {
+      sending.holder = on.page();
+      on.page().hold();
+    }
     List<Line> pair = linesOf(sending.bid());
     if (!pair.get(sending.line).ready()) {
       sending.line ^= 1;
@@ -356,6 +360,7 @@ final class Bidders implements Crowd {
     }
     if (Answer.settles(status)) {
       retries.ended(original);
+      original.release();
     }
     if (original.inFlight > 0 || original.isOver || (sending.isAside && !request.answered())) {
       return;
@@ -368,6 +373,7 @@ final class Bidders implements Crowd {
       watchForStream(original);
     } else {
       retries.ended(original);
+      original.release();
       original.isOver = true;
       ended++;
     }

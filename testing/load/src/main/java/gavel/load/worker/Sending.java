@@ -1,5 +1,6 @@
 package gavel.load.worker;
 
+import gavel.load.page.Page;
 import gavel.load.plan.Lot;
 import gavel.load.plan.PlannedBid;
 import gavel.load.trace.Request;
@@ -42,6 +43,9 @@ final class Sending {
   /** In the original: whether it needs no further attempt, and awaits none that counts. */
   boolean isOver;
 
+  /** In the original: the page that has it in hand, until it is answered or over. */
+  @Nullable Page holder;
+
   /** In the original: how many of the copies below are in flight. */
   int asides;
 
@@ -80,6 +84,13 @@ final class Sending {
     copy.sentAt = now;
     copy.isAside = isAside;
     return copy;
+  }
+
+  void release() {
+    if (holder != null) {
+      holder.release();
+      holder = null;
+    }
   }
 
   void written(long time) {

@@ -206,7 +206,7 @@ class PageTest implements Client.Listener {
   private int dialsInNineSeconds() {
     now = 0;
     Pages pages = new Pages(network, target);
-    new Dialler(pageOf(pages), pages, new Browser(target.gateways(), 0, List.of(0)), 0).dial();
+    new Dialler(pageOf(pages), pages, new Browser(target.gateways(), 0, List.of(0)), 0).begin();
     for (; now < 9_000_000; now += 10_000) {
       reactor.runDue();
     }
