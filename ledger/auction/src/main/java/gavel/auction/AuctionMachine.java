@@ -336,7 +336,7 @@ public final class AuctionMachine implements StateMachine {
   }
 
   private Optional<LotView> watched(String saleId, String lotId) {
-    return Optional.ofNullable(workingSet.findSale(saleId)).map(it -> views.watched(it, lotId));
+    return Optional.ofNullable(workingSet.findSale(saleId)).map(it -> views.sent(it, lotId));
   }
 
   /**

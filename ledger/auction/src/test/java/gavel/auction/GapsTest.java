@@ -54,6 +54,16 @@ class GapsTest {
   }
 
   @Test
+  void watchesAreToldHowManyVersionsOnlyMovedTheClock() {
+    accepted(room.max("A", "1", 200));
+    room.pause();
+    room.resume();
+    assertThat(room.view("1").getClockVersions()).isEqualTo(2);
+    accepted(room.max("B", "1", 300));
+    assertThat(room.view("1").getClockVersions()).isZero();
+  }
+
+  @Test
   void aLotWhoseTimeWasUpBeforeAPauseGetsNoTimeBack() {
     room.tickUntil(at("20:09:59"));
     room.pause();

@@ -33,13 +33,10 @@ final class ClockRun {
     return behind > 0 && behind <= versions.length;
   }
 
-  boolean includes(long version) {
-    for (long known : versions) {
-      if (known == version) {
-        return true;
-      }
-    }
-    return false;
+  /** Whether the owner says so of a version, which may be from before the lane watched the lot. */
+  static boolean includes(LotView view, long version) {
+    long behind = view.getVersion() - version;
+    return version > 0 && behind > 0 && behind <= view.getClockVersions();
   }
 
   long versionBefore(long behind) {
@@ -47,6 +44,11 @@ final class ClockRun {
   }
 
   private static LotView withoutClock(LotView view) {
-    return view.toBuilder().clearVersion().clearEndsAt().clearPausedAt().build();
+    return view.toBuilder()
+        .clearVersion()
+        .clearEndsAt()
+        .clearPausedAt()
+        .clearClockVersions()
+        .build();
   }
 }

@@ -80,6 +80,7 @@ final class Renderings {
               .clearAsk()
               .clearEndsAt()
               .clearLeader()
+              .clearClockVersions()
               .build();
       shape += next.equals(rest) ? 0 : 1;
       rest = next;

@@ -427,7 +427,7 @@ public final class Screen extends Recipient {
     if (takesClocks && feed.clockRun.covers(behind)) {
       lane.movedClocks.add(feed.clockRun.versionBefore(behind), view, lane.buffer);
       return shape;
-    } else if (takesClocks && feed.clockRun.includes(held)) {
+    } else if (takesClocks && ClockRun.includes(view, held)) {
       lane.movedClocks.add(held, view, lane.buffer);
       return shape;
     } else if (shape == state.shape(view)) {

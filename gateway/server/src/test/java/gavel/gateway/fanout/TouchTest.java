@@ -102,6 +102,7 @@ class TouchTest {
               last.toBuilder()
                   .setVersion(version)
                   .setEndsAt(ENDS_AT + version)
+                  .setClockVersions(last.getClockVersions() + 1)
                   .build()
                   .toByteString());
     }

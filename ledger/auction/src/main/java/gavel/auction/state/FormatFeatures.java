@@ -514,6 +514,11 @@ public record FormatFeatures(
     return format >= 6;
   }
 
+  /** Watches hear how many versions only moved a clock. An older gateway takes that for news. */
+  public boolean countsClockVersions() {
+    return format >= 7;
+  }
+
   /** Gaps that follow one another are one outage, which has the effect of a single gap. */
   public boolean joinsGaps() {
     return format >= 7;

@@ -68,7 +68,17 @@ public final class Views {
   }
 
   /** What gateways are told of a topic, or null if there is no such lot. */
+  public @Nullable LotView sent(Sale sale, String id) {
+    // In a live sale, a pause also ends the fair warning.
+    return watched(sale, id, sale.isTimed() && workingSet.shard.features().countsClockVersions());
+  }
+
+  /** The same, as it is saved. */
   public @Nullable LotView watched(Sale sale, String id) {
+    return watched(sale, id, false);
+  }
+
+  private @Nullable LotView watched(Sale sale, String id, boolean countsClockVersions) {
     if (sale.isDraft()) {
       return null;
     }
@@ -83,6 +93,7 @@ public final class Views {
       return Strikes.before(workingSet.records, sale, id);
     }
     var view = lotWithLeader(sale, lot).setTurn(turn(sale, id));
+    view.setClockVersions(countsClockVersions ? lot.state.getClockVersions() : 0);
     view.addAllDroppedBids(lot.state.getDroppedBidsList());
     if (lot.state.getAdjustmentsCount() > 0) {
       Adjustment last = lot.state.getAdjustmentsList().getLast();
