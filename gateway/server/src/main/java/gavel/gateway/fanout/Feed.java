@@ -398,7 +398,7 @@ public final class Feed implements Watcher {
       missing = asked;
     }
     unreachable = false;
-    unconfirmed.wake(unconfirmed.size() < CROWD_OF_NEWCOMERS ? Priority.FIRST : Priority.IN_ORDER);
+    unconfirmed.wake(unconfirmed.size() < CROWD_OF_NEWCOMERS ? Priority.SOON : Priority.IN_ORDER);
     if (isNewsToAll) {
       doubted = false;
       wakeAll();

@@ -4,6 +4,10 @@ package gavel.gateway.fanout;
 public enum Priority {
   /** As soon as the input in hand has been read. */
   FIRST,
+  /** Next, a slice in each turn, with only the most urgent news. */
+  BEAT,
+  /** After those, in the same slices. */
+  SOON,
   /** After those that fell behind earlier. */
   IN_ORDER,
   /** In order, unless it belongs to a crowd that is still arriving. */

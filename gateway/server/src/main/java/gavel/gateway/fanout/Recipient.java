@@ -8,6 +8,8 @@ import org.jspecify.annotations.Nullable;
  */
 abstract class Recipient {
   boolean queuedFirst;
+  boolean queuedForBeat;
+  boolean queuedSoon;
   boolean queuedInOrder;
   boolean queuedBesideCrowds;
   boolean queuedAsNewcomer;
@@ -23,6 +25,9 @@ abstract class Recipient {
 
   /** Brings the client up to date in one write, and returns whether it wrote anything. */
   abstract boolean write();
+
+  /** The same, but all but the most urgent news waits for the sweep. */
+  abstract boolean writeBriefly();
 
   /** Has a ping go with the next write, if this one is sampled and can take one. */
   abstract boolean ping(long now);

@@ -15,6 +15,9 @@ public final class Screen extends Recipient {
   /** Past this, the rest of a screen's lots wait for the next lap. */
   private static final int BYTES_A_WRITE = 32 << 10;
 
+  /** A late beat takes the most urgent state with it, and any moved clocks before that. */
+  private static final int BYTES_A_BRIEF_WRITE = 1;
+
   /** In place of a count of states, for a watch that has been told that there is no current lot. */
   private static final long SHOWN_NO_LOT = -1;
 
@@ -225,7 +228,7 @@ public final class Screen extends Recipient {
 
   void hurryBeat() {
     if (quietRounds >= Beats.QUIET_ROUNDS) {
-      plan(Priority.FIRST);
+      plan(Priority.BEAT);
     }
   }
 
@@ -285,19 +288,32 @@ public final class Screen extends Recipient {
 
   @Override
   boolean write() {
+    return write(BYTES_A_WRITE);
+  }
+
+  @Override
+  boolean writeBriefly() {
+    // The sweep may have come by meanwhile.
+    return quietRounds >= Beats.QUIET_ROUNDS && write(BYTES_A_BRIEF_WRITE);
+  }
+
+  private boolean write(int room) {
     if (!outlet.begin()) {
       return false;
     }
     WriteBuffer buffer = lane.buffer;
     int queued = buffer.size();
-    if (refusals != null && refusals.tell(buffer, queued + BYTES_A_WRITE)) {
+    if (refusals != null && refusals.tell(buffer, queued + room)) {
       refusals = null;
     }
     if (seat != Seats.NONE && lane.seats.settle(seat)) {
       plain.collectWoken();
     }
-    catchUp(queued + BYTES_A_WRITE);
-    if (dueCount > 0 || refusals != null) {
+    catchUp(queued + room);
+    if (room == BYTES_A_WRITE) {
+      lineUpTheRest();
+    }
+    if (isBehind() || refusals != null) {
       plan(Priority.IN_ORDER);
     }
     if (joined != null) {
@@ -306,21 +322,28 @@ public final class Screen extends Recipient {
     return outlet.end();
   }
 
-  /** Adds news until the buffer has this size. What is left stays in line, so none can starve. */
+  private boolean isBehind() {
+    return dueCount > 0 || plain.anyDue();
+  }
+
+  /** Adds news until the buffer has this size. */
   private void catchUp(int size) {
-    WriteBuffer buffer = lane.buffer;
-    while (true) {
-      boolean hasRoom = buffer.size() < size;
-      if (dueCount > 0 && hasRoom) {
+    while (isBehind() && lane.buffer.size() < size) {
+      if (dueCount > 0) {
         Watch watch = nextDue();
         if (!watch.ended) {
           catchUp(watch);
         }
-      } else if (!plain.anyDue()) {
-        return;
-      } else if (!hasRoom || saleFloors != null || !plain.catchUpFirst()) {
+      } else if (saleFloors != null || !plain.catchUpFirst()) {
         watches.unfold(plain.firstDue());
       }
+    }
+  }
+
+  /** Plain watches are told in the order of their slots, in which the last could starve. */
+  private void lineUpTheRest() {
+    while (plain.anyDue()) {
+      watches.unfold(plain.firstDue());
     }
   }
 
@@ -328,7 +351,7 @@ public final class Screen extends Recipient {
     lane.unchanged.tell(lane.buffer);
     lane.movedClocks.tell(lane.buffer);
     if (touch != null) {
-      touch.tell(sale, dueCount == 0);
+      touch.tell(sale, !isBehind());
     }
     if (joinId != null && lane.buffer.size() > queued) {
       if (lane.suspends.isSureOfTime()) {

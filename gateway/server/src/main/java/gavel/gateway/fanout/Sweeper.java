@@ -3,7 +3,6 @@ package gavel.gateway.fanout;
 import gavel.gateway.admission.Pressure;
 import gavel.gateway.metrics.FanoutMetrics;
 import gavel.ports.Loop;
-import java.util.ArrayDeque;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,7 +36,7 @@ final class Sweeper {
   private final WriteBuffer buffer;
   private final Pressure input;
   private final FanoutMetrics metrics;
-  private final ArrayDeque<Recipient> first = new ArrayDeque<>();
+  private final Express express;
   private final SweepQueue queue = new SweepQueue();
   private final Pacer pacer;
   private final long[] welcomed = new long[Seats.GROUPS];
@@ -51,7 +50,6 @@ final class Sweeper {
   /** Set during a lap of a {@link Drill}. */
   private @Nullable Runnable afterLap;
 
-  private boolean firstPlanned;
   private boolean slicePlanned;
   private boolean recheckPlanned;
   private boolean held;
@@ -75,15 +73,16 @@ final class Sweeper {
     pacer = new Pacer(balance.lanes(), buffer.bursts());
     this.loop = loop;
     this.metrics = metrics;
+    express = new Express(loop, buffer, metrics, () -> writingAt = loop.nanos());
   }
 
   void add(Recipient recipient, Priority priority) {
     if (priority == Priority.FIRST) {
-      if (!recipient.queuedFirst) {
-        recipient.queuedFirst = true;
-        first.add(recipient);
-        planFirst();
-      }
+      express.addFirst(recipient);
+    } else if (priority == Priority.BEAT) {
+      express.addBeat(recipient);
+    } else if (priority == Priority.SOON) {
+      express.addSoon(recipient);
     } else if (queue.add(recipient, priority)) {
       planSlice();
     }
@@ -147,13 +146,6 @@ final class Sweeper {
     }
   }
 
-  private void planFirst() {
-    if (!firstPlanned) {
-      firstPlanned = true;
-      loop.execute(this::writeFirst);
-    }
-  }
-
   private void planSlice() {
     if (!slicePlanned && queue.any()) {
       slicePlanned = true;
@@ -178,22 +170,6 @@ final class Sweeper {
   private void planNextSlice() {
     slicePlanned = false;
     planSlice();
-  }
-
-  private void writeFirst() {
-    int writes = 0;
-    writingAt = loop.nanos();
-    while (!first.isEmpty()) {
-      Recipient recipient = first.remove();
-      recipient.queuedFirst = false;
-      writes += recipient.write() ? 1 : 0;
-    }
-    buffer.flush();
-    firstPlanned = !first.isEmpty();
-    if (firstPlanned) {
-      loop.execute(this::writeFirst);
-    }
-    metrics.writes.inc(writes);
   }
 
   /**

@@ -184,8 +184,7 @@ class ScreenTest implements Pressure {
     Screen screen = screen();
     screen.join("s");
     screen.watches.watchOnce("s", "1", 0);
-    screen.queuedFirst = false;
-    while (!screen.queuedFirst && loop.millis() < 10_000) {
+    while (!screen.queuedForBeat && loop.millis() < 10_000) {
       nanos += 120 * MILLISECOND;
       List<Runnable> due = List.copyOf(ticks);
       ticks.clear();
@@ -200,11 +199,10 @@ class ScreenTest implements Pressure {
     String join = "{\"sale\":\"s\",\"lots\":[\"1\",\"2\"]}";
     Join.of(Fields.parse(join.getBytes(UTF_8)), 2).applyTo(screen);
     screen.write();
-    screen.queuedFirst = false;
 
     lane.feeds.acquire(Topics.of("s", "2")).answered(new Outcome.Done<>(ByteString.EMPTY));
 
-    assertThat(screen.queuedFirst).isTrue();
+    assertThat(screen.queuedSoon).isTrue();
   }
 
   @Test
