@@ -93,7 +93,7 @@ final class Evidence {
   }
 
   void shown(LotView shown) {
-    LotView view = shown.toBuilder().clearTurn().clearDroppedBids().build();
+    LotView view = shown.toBuilder().clearTurn().clearDroppedBids().clearClockVersions().build();
     Lot lot = new Lot(view.getSale(), view.getLot());
     Sightings seen = of(lot);
     if (view.getAdjustments() > 0) {
@@ -103,6 +103,12 @@ final class Evidence {
     LotView same = seen.views.put(view.getVersion(), view);
     Check.FORWARD_ONLY.require(
         same == null || same.equals(view), () -> "one version is both " + same + " and " + view);
+    long sameFrom = view.getVersion() - shown.getClockVersions();
+    for (LotView earlier : seen.views.subMap(sameFrom, view.getVersion()).values()) {
+      Check.FORWARD_ONLY.require(
+          withoutClock(earlier).equals(withoutClock(view)),
+          () -> "more than the clock has changed between " + earlier + " and " + shown);
+    }
     var older = seen.views.lowerEntry(view.getVersion());
     var newer = seen.views.higherEntry(view.getVersion());
     if (older != null) {
@@ -123,6 +129,10 @@ final class Evidence {
       }
     }
     sighted(lot, view.getVersion(), view.getEndsAt());
+  }
+
+  private static LotView withoutClock(LotView view) {
+    return view.toBuilder().clearVersion().clearEndsAt().clearPausedAt().build();
   }
 
   /** An adjustment names another leader under the same version. The rest must still agree. */
