@@ -56,7 +56,7 @@ final class Flood {
     final StreamSocket socket;
 
     Hose(Reactor reactor, InetSocketAddress gateway) {
-      socket = StreamSocket.open(reactor, gateway, "", 0, this);
+      socket = StreamSocket.open(reactor, gateway, 0, this);
     }
 
     @Override

@@ -37,6 +37,7 @@ final class Dialler {
   private final Network network;
   private final Browser browser;
   private final int receiveBuffer;
+  private final int firstRoute;
 
   /** Oldest first. */
   private final List<Dial> opening = new ArrayList<>(1);
@@ -69,6 +70,7 @@ final class Dialler {
     this.network = pages.network;
     this.browser = browser;
     this.receiveBuffer = receiveBuffer;
+    firstRoute = pages.takeRoutes();
   }
 
   /** The stream, which may be a silent one that is kept until another opens. */
@@ -78,6 +80,15 @@ final class Dialler {
 
   boolean isSettled() {
     return inUse != null && !searching;
+  }
+
+  /** Makes the keys now for its next two dials, which are to the next server and to its own. */
+  void prepareHellos() {
+    List<Integer> servers = browser.streamServers();
+    int next = servers.get((servers.indexOf(last) + 1) % servers.size());
+    for (int server : List.of(next, last == Search.NONE ? next : last)) {
+      network.reactor().handshakes().prepare(pages.streamServers.get(server), firstRoute + server);
+    }
   }
 
   /** Dials as a page does that has just been loaded, beginning with any server that it had. */
@@ -256,6 +267,7 @@ final class Dialler {
           StreamSocket.open(
               network.reactor(),
               pages.streamServers.get(gateway),
+              firstRoute + gateway,
               browser.streamHeaders(),
               receiveBuffer,
               this);

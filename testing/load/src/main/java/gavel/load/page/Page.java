@@ -217,6 +217,11 @@ public abstract sealed class Page implements Client permits JoiningPage {
     dialler.begin();
   }
 
+  /** Spares its worker a part of the cost of its next dials. */
+  public void prepareHellos() {
+    dialler.prepareHellos();
+  }
+
   /** Goes without a word, as a phone does in a tunnel. */
   public void vanish() {
     doubt();

@@ -79,6 +79,11 @@ public final class Pages {
     return pages.getLast();
   }
 
+  /** Gives a page a number for its route to each stream server, and returns the first. */
+  int takeRoutes() {
+    return pages.size() * streamServers.size();
+  }
+
   /** Has pages that are loaded from now on ask which gateways to use. */
   public void followSteering() {
     steered = true;

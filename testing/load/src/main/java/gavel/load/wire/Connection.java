@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A non-blocking connection, with or without TLS, that holds no buffer while it is idle. */
@@ -30,6 +31,7 @@ public abstract class Connection {
   private byte[] unconsumed = NOTHING;
   private @Nullable ByteBuffer unsent;
   private @Nullable List<LongConsumer> onWritten;
+  private Supplier<@Nullable Tls> secure = () -> null;
   private @Nullable Tls tls;
   private boolean full;
   private boolean connected;
@@ -46,8 +48,12 @@ public abstract class Connection {
   /** Called once if the connection ends other than by {@link #close}. */
   abstract void lost();
 
-  /** Starts connecting. A {@code receiveBuffer} of zero leaves its size to the kernel. */
-  final void connect(InetSocketAddress address, int receiveBuffer) {
+  /**
+   * Starts connecting. A {@code receiveBuffer} of zero leaves its size to the kernel, and {@code
+   * route} is as in {@link Handshakes}.
+   */
+  final void connect(InetSocketAddress address, int receiveBuffer, int route) {
+    secure = () -> reactor.handshakes().begin(address, this instanceof StreamSocket, route);
     reactor.whenRoom(
         () -> {
           if (!closed) {
@@ -76,19 +82,24 @@ public abstract class Connection {
 
   private void dial(InetSocketAddress address, int receiveBuffer) {
     SocketChannel channel = channel();
-    tls = reactor.secure(address, this instanceof StreamSocket);
     try {
       if (receiveBuffer > 0) {
         channel.setOption(StandardSocketOptions.SO_RCVBUF, receiveBuffer);
       }
       reactor.bind(channel, address);
       if (channel.connect(address)) {
-        connected = true;
+        becomeConnected();
         reactor.unflushed.add(this);
       }
     } catch (IOException e) {
       reactor.at(0, this::fail);
     }
+  }
+
+  /** A dial that is refused costs no keys. */
+  private void becomeConnected() {
+    connected = true;
+    tls = secure.get();
   }
 
   /** Stops or resumes reading, so that the server meets a full socket. */
@@ -148,7 +159,9 @@ public abstract class Connection {
     }
     try {
       if (!connected) {
-        connected = channel().finishConnect();
+        if (channel().finishConnect()) {
+          becomeConnected();
+        }
         flush();
         return;
       }

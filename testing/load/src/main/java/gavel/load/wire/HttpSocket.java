@@ -30,7 +30,7 @@ public final class HttpSocket extends Connection {
 
   public static HttpSocket open(Reactor reactor, InetSocketAddress gateway, Listener listener) {
     HttpSocket socket = new HttpSocket(reactor, listener);
-    socket.connect(gateway, 0);
+    socket.connect(gateway, 0, Handshakes.ONCE);
     return socket;
   }
 

@@ -2,14 +2,6 @@ package gavel.load.wire;
 
 import gavel.load.plan.Target;
 import gavel.load.trace.Trace.Dials;
-import io.netty.buffer.ByteBufAllocator;
-import io.netty.handler.ssl.ApplicationProtocolConfig;
-import io.netty.handler.ssl.ApplicationProtocolConfig.Protocol;
-import io.netty.handler.ssl.ApplicationProtocolConfig.SelectedListenerFailureBehavior;
-import io.netty.handler.ssl.ApplicationProtocolConfig.SelectorFailureBehavior;
-import io.netty.handler.ssl.OpenSslSessionContext;
-import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
 import java.net.Inet4Address;
 import java.net.InetAddress;
@@ -20,15 +12,11 @@ import java.nio.channels.Selector;
 import java.nio.channels.SocketChannel;
 import java.util.ArrayDeque;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.PriorityQueue;
-import java.util.Queue;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
-import org.jspecify.annotations.Nullable;
 
 /**
  * One thread's sockets and timers.
@@ -37,17 +25,6 @@ import org.jspecify.annotations.Nullable;
  * reader, which would charge the load tool's work to the server.
  */
 public final class Reactor {
-  /**
-   * What Chromium offers for a stream, by which a gateway knows one. For a request it offers HTTP/2
-   * too, which a balancer might choose, so requests here offer nothing. They are ranked the same.
-   */
-  private static final ApplicationProtocolConfig HTTP_1 =
-      new ApplicationProtocolConfig(
-          Protocol.ALPN,
-          SelectorFailureBehavior.NO_ADVERTISE,
-          SelectedListenerFailureBehavior.ACCEPT,
-          "http/1.1");
-
   static final int READ_SIZE = 64 * 1024;
 
   /** With fewer sockets ready than this, a nap lets more gather. */
@@ -70,13 +47,10 @@ public final class Reactor {
       new PriorityQueue<>(Comparator.comparingLong(Timer::due).thenComparingLong(Timer::order));
   private final ArrayDeque<Runnable> awaitingInput = new ArrayDeque<>();
   private final ArrayDeque<Runnable> awaitingRoom = new ArrayDeque<>();
-  private final Map<String, Queue<Tls>> hellos = new HashMap<>();
   private final int mostSockets;
   private final RunClock clock;
   private final long napMicros;
-  private final @Nullable SslContext requestTls;
-  private final @Nullable SslContext streamTls;
-  private final ByteBuffer tlsBuffer = ByteBuffer.allocateDirect(Tls.BUFFER_SIZE);
+  private final Handshakes handshakes;
   private long timersMade;
   private long longestPass;
   private long readThrough;
@@ -90,49 +64,13 @@ public final class Reactor {
 
   Reactor(RunClock clock, long napMicros, Target target, int mostSockets) throws IOException {
     this.mostSockets = mostSockets;
-    requestTls = target.secure() ? withoutSessions(target.tls()) : null;
-    streamTls =
-        target.secure() ? withoutSessions(target.tls().applicationProtocolConfig(HTTP_1)) : null;
+    handshakes = new Handshakes(target);
     this.clock = clock;
     this.napMicros = napMicros;
   }
 
-  /** One device could not resume the session of another. */
-  private static SslContext withoutSessions(SslContextBuilder builder) throws IOException {
-    SslContext tls = builder.build();
-    if (tls.sessionContext() instanceof OpenSslSessionContext sessions) {
-      sessions.setSessionCacheEnabled(false);
-    }
-    return tls;
-  }
-
-  /** TLS for a new connection, if the gateways use it. */
-  @Nullable Tls secure(InetSocketAddress peer, boolean isStream) {
-    Queue<Tls> ready = isStream ? hellos.get(peer.getHostString()) : null;
-    if (ready != null && !ready.isEmpty()) {
-      return ready.remove();
-    }
-    SslContext tls = isStream ? streamTls : requestTls;
-    return tls == null ? null : newTls(tls, peer);
-  }
-
-  private Tls newTls(SslContext context, InetSocketAddress peer) {
-    return new Tls(
-        context.newEngine(ByteBufAllocator.DEFAULT, peer.getHostString(), peer.getPort()),
-        tlsBuffer);
-  }
-
-  /**
-   * Makes the keys now for two dials by each of so many pages. Real devices make theirs side by
-   * side, and one thread that made a crowd's in the same second would read nothing meanwhile.
-   */
-  public void prepareHellos(List<InetSocketAddress> peers, int pages) throws IOException {
-    for (int i = 0; streamTls != null && i < 2 * pages; i++) {
-      InetSocketAddress peer = peers.get(i % peers.size());
-      Tls hello = newTls(streamTls, peer);
-      hello.seal(Connection.EMPTY);
-      hellos.computeIfAbsent(peer.getHostString(), _ -> new ArrayDeque<>()).add(hello);
-    }
+  public Handshakes handshakes() {
+    return handshakes;
   }
 
   /**

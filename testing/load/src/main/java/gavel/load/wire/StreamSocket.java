@@ -45,15 +45,23 @@ public final class StreamSocket extends Connection {
     this.listener = listener;
   }
 
+  /** Starts connecting, as a program that resumes no session. */
+  public static StreamSocket open(
+      Reactor reactor, InetSocketAddress gateway, int receiveBuffer, Listener listener) {
+    return open(reactor, gateway, Handshakes.ONCE, "", receiveBuffer, listener);
+  }
+
   /**
    * Starts connecting.
    *
+   * @param route as in {@link Handshakes}
    * @param headers further lines for the handshake, each with its ending
    * @param receiveBuffer zero leaves its size to the kernel
    */
   public static StreamSocket open(
       Reactor reactor,
       InetSocketAddress gateway,
+      int route,
       String headers,
       int receiveBuffer,
       Listener listener) {
@@ -66,7 +74,7 @@ public final class StreamSocket extends Connection {
                 + "Sec-WebSocket-Key: Z2F2ZWwtbG9hZC10b29sIQ==\r\n\r\n")
             .getBytes(US_ASCII);
     socket.output(request.length).put(request);
-    socket.connect(gateway, receiveBuffer);
+    socket.connect(gateway, receiveBuffer, route);
     return socket;
   }
 

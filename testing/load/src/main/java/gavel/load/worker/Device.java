@@ -41,7 +41,7 @@ abstract class Device implements StreamSocket.Listener {
 
   final StreamSocket dial(int gateway, StreamSocket.Listener listener) {
     return StreamSocket.open(
-        network.reactor(), network.gateways().get(gateway), "", receiveBuffer, listener);
+        network.reactor(), network.gateways().get(gateway), receiveBuffer, listener);
   }
 
   /** Takes an open connection in place of one that was lost. */

@@ -41,7 +41,6 @@ final class Newcomers implements Crowd {
     for (int id = share.index(); id < workload.plan().arrivals().newcomers(); id += share.count()) {
       newcomers.add(new Newcomer("n" + id, lots));
     }
-    reactor.prepareHellos(network.gateways(), newcomers.size());
     while (asked < Math.min(Pages.JOINING_AT_ONCE, newcomers.size())) {
       askForToken();
     }
@@ -49,12 +48,14 @@ final class Newcomers implements Crowd {
 
   private void askForToken() {
     if (asked < newcomers.size()) {
+      Page page = newcomers.get(asked++).page;
       Runnable then =
           () -> {
+            page.prepareHellos();
             withToken++;
             askForToken();
           };
-      newcomers.get(asked++).page.load(then);
+      page.load(then);
     }
   }
 

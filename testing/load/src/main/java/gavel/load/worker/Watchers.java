@@ -87,9 +87,6 @@ final class Watchers implements Crowd {
       int gateway = (int) (place * assignment.target().near());
       watchers.add(new Watcher(share.index() + i * share.count(), gateway));
     }
-    if (workload.plan().arrivals().redials()) {
-      reactor.prepareHellos(network.gateways(), size);
-    }
     int atOnce = workload.plan().clients().arePages() ? Pages.JOINING_AT_ONCE : CONNECTING_AT_ONCE;
     while (dialled < Math.min(atOnce, queueing.size())) {
       queueing.get(dialled++).connect();
@@ -236,6 +233,9 @@ final class Watchers implements Crowd {
     @Override
     public void joined() {
       turnover.add(client.gateway(), Kind.JOINED, reactor.now());
+      if (workload.plan().arrivals().redials() && client instanceof Page page) {
+        page.prepareHellos();
+      }
       if (arrival != null) {
         arrival.joined();
         return;
