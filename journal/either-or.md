@@ -21,7 +21,7 @@ A sealed book needs nothing more, since lots open one at a time. In a timed sale
 Placing it at its lot's end was rejected, because bidders have by then been told that the lot is closed.
 
 That bid may outbid another such client, and so on. So a freed client goes in a queue, and each entry ends by looking at about 200 lots' worth of it. If any are left, the sale's timer fires at once, under whichever node owns it.
-The queue also waits out a pause, a strike, an import and an end that may yet move. Waiting can cost a client a lot, but never gives them two.
+The queue also waits out a pause and a strike. Until format 7 it waited for imports and for ends that might yet move, which [could cost a client a lot](dating-waiting-bids.md).
 On an idle machine a chain of 1,000 clients took 67, 106 and 369 ms, and held another sale for 29, 17 and 300 ms. The slow run came straight after a slow import, and was not explained.
 
 An open book in a live sale is refused. Its bids show at once, so the first lot would be the only one bid on until it closed.

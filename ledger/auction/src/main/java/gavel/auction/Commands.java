@@ -8,6 +8,7 @@ import gavel.auction.bidding.EndOfSale;
 import gavel.auction.bidding.OnCommission;
 import gavel.auction.bidding.OnlineBids;
 import gavel.auction.bidding.Outcome;
+import gavel.auction.bidding.RestingLeads;
 import gavel.auction.bidding.WaitingBids;
 import gavel.auction.catalogue.CatalogueEdits;
 import gavel.auction.catalogue.Drafts;
@@ -73,6 +74,7 @@ final class Commands {
   private final Sales sales;
   private final Descriptions descriptions;
   private final WaitingBids waitingBids;
+  private final RestingLeads restingLeads;
   private final BidRequest request = new BidRequest();
 
   Commands(
@@ -88,7 +90,8 @@ final class Commands {
     this.settlements = settlements;
     this.installer = installer;
     var bidding = new Bidding(workingSet);
-    waitingBids = new WaitingBids(workingSet, timers, bidding, registry);
+    waitingBids = new WaitingBids(workingSet, timers, bidding, registry, installer);
+    restingLeads = new RestingLeads(workingSet);
     var onCommission = new OnCommission(workingSet, bidding, registry, waitingBids);
     onlineBids = new OnlineBids(workingSet, bidding, registry);
     sales = new Sales(workingSet);
@@ -170,6 +173,7 @@ final class Commands {
       Strikes.noteWaiting(workingSet.shard, sale, bid);
       return new Outcome().waiting(Wait.STRIKE);
     }
+    restingLeads.restOlder(sale);
     installer.prepareForBid(sale, bid.lot, bid.bidder);
     if (sale.isInstalling() && workingSet.shard.features().cutsMaximums()) {
       installer.prepareOthers(sale, bid.lot);
@@ -270,6 +274,7 @@ final class Commands {
     if (wait != null) {
       return wait;
     }
+    restingLeads.restOlder(sale);
     if (description.isDryRun() && !command.hasImportStep()) {
       return run(sale, command, description, readAt);
     }

@@ -4,7 +4,6 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -109,14 +108,12 @@ class OtherGoodsApiTest extends PlatformSaleFixture {
     file(CATALOGUE, rings("Ring", "Gold and boxed", "Tin")).is(200, "updated=1");
   }
 
-  /** An open bug: a title is known to be shared only among the rows of one step. */
   @Test
-  @Tag("known-limit")
-  void theOnlyTwoLotsOfATitleStillChangePlacesUnseenIfTheyAreFarApart() {
+  void norDoTheOnlyTwoOfATitleThatAreFarApart() {
     file(CATALOGUE, rings("Jug", "Gold", "Tin")).is(200);
     write("/lots/11/edit", "{'reserve':90000}").is(200);
-    file(CATALOGUE, rings("Jug", "Tin", "Gold")).is(200);
-    read("/lots/11/entry").is(200, "description=Tin", "reserve=90000");
+    file(CATALOGUE, rings("Jug", "Tin", "Gold")).is(422, "needs_same_goods=true");
+    read("/lots/11/entry").is(200, "description=Gold", "reserve=90000");
   }
 
   @ParameterizedTest

@@ -165,7 +165,11 @@ final class CarryOver {
         Stream.concat(moved.stream(), struck.stream().map(bySequence::get))
             .sorted(Comparator.comparingLong(Event::getSequence))
             .toList();
-    var refusal = LoweredMaximums.check(old, workingSet.history.of(sale, old), named, struck);
+    Timeline history = workingSet.history.of(sale, old);
+    var refusal = LoweredMaximums.searchOn(sale, old, history, named);
+    if (refusal == null) {
+      refusal = LoweredMaximums.check(old, history, named, struck);
+    }
     boolean allListed = sale.record().getListsLowerings() && !old.state.getHasUnlistedLowerings();
     if (refusal != null || allListed || !progress.getReplaysTheRoom()) {
       return refusal;

@@ -341,7 +341,8 @@ public final class Corrections {
             .rememberStanding();
       }
       if (workingSet.shard.features().replaysAsStrikes()) {
-        LoweredMaximums.note(lot, workingSet.history.of(sale, lot), amount);
+        LoweredMaximums.note(
+            lot, workingSet.history.of(sale, lot), amount, workingSet.shard.features());
       }
       bidding.lead(sale, lot, leader, amount);
       if (leader != null) {

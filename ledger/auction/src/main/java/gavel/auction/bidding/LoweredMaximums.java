@@ -1,11 +1,14 @@
 package gavel.auction.bidding;
 
 import gavel.auction.state.Code;
+import gavel.auction.state.FormatFeatures;
 import gavel.auction.state.Lot;
 import gavel.auction.state.Moves;
+import gavel.auction.state.Sale;
 import gavel.auction.state.Timeline;
 import gavel.protocol.auction.Event;
 import gavel.protocol.auction.Refusal;
+import gavel.protocol.auction.store.LotRecord.UnfinishedLowering;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
@@ -25,25 +28,68 @@ final class LoweredMaximums {
   private LoweredMaximums() {}
 
   /** Call on lowering the leader's maximum to this amount. */
-  static void note(Lot lot, Timeline history, long amount) {
+  static void note(Lot lot, Timeline history, long amount, FormatFeatures features) {
+    var search =
+        UnfinishedLowering.newBuilder()
+            .setBidder(lot.state.getLeader())
+            .setAmount(amount)
+            .setNext(Moves.newest(lot));
+    if (list(lot, history, search)) {
+      return;
+    }
+    if (features.keepsStandings()) {
+      lot.state.addUnfinishedLowerings(search);
+    } else {
+      lot.state.setHasUnlistedLowerings(true);
+    }
+  }
+
+  /** Lists the maximums among the next moves, and returns whether those were the last. */
+  private static boolean list(Lot lot, Timeline history, UnfinishedLowering.Builder search) {
     Set<Long> lowered = new TreeSet<>(lot.state.getLoweredMaximumsList());
-    long unread =
+    search.setNext(
         Moves.walk(
             history,
-            Moves.newest(lot),
+            search.getNext(),
             Moves.MAX_READ,
             move -> {
               if (move.getType() == Event.Type.BID_ACCEPTED
-                  && move.getBidder().equals(lot.state.getLeader())
-                  && OldMoves.uncut(move) > amount) {
+                  && move.getBidder().equals(search.getBidder())
+                  && OldMoves.uncut(move) > search.getAmount()) {
                 lowered.add(move.getSequence());
               }
               return true;
-            });
+            }));
     lot.state.clearLoweredMaximums().addAllLoweredMaximums(lowered);
-    if (unread != 0) {
-      lot.state.setHasUnlistedLowerings(true);
+    return search.getNext() == 0;
+  }
+
+  /**
+   * Goes on with one search for the maximums of a bidder whom a correction names, and refuses that
+   * while any is unfinished.
+   */
+  static Refusal.@Nullable Builder searchOn(
+      Sale sale, Lot lot, Timeline history, Collection<Event> named) {
+    Set<String> bidders = named.stream().map(Event::getBidder).collect(Collectors.toSet());
+    List<UnfinishedLowering> theirs =
+        lot.state.getUnfinishedLoweringsList().stream()
+            .filter(it -> bidders.contains(it.getBidder()))
+            .toList();
+    if (theirs.isEmpty()) {
+      return null;
     }
+    var search = theirs.getFirst().toBuilder();
+    lot.state.removeUnfinishedLowerings(
+        lot.state.getUnfinishedLoweringsList().indexOf(theirs.getFirst()));
+    boolean done = list(lot, history, search);
+    if (!done) {
+      lot.state.addUnfinishedLowerings(search);
+    }
+    sale.changed(lot);
+    return done && theirs.size() == 1
+        ? null
+        : Code.TOO_LARGE.refusal(
+            "staff lowered this bidder's maximum, and more bids have yet to be searched for earlier ones; send this again with a new key");
   }
 
   /**

@@ -226,7 +226,7 @@ final class Replay {
     if (refusal == null) {
       progress.setCarried(progress.getCarried() + 1);
       leadingBid = placed.getLeading() ? placed : leadingBid;
-      if (loweredBids.contains(bid.getCarriedFrom())) {
+      if (loweredBids.contains(bid.getCarriedFrom()) || isSought(bid)) {
         lot.state.addLoweredMaximums(placed.getSequence());
       }
     } else if (placed.getBidder().equals(first)) {
@@ -234,6 +234,16 @@ final class Replay {
     } else {
       list(lot, bid.setBidder(placed.getBidder()), refusal.getCode());
     }
+  }
+
+  /** Whether it is a lowered maximum that the old lot's search had yet to reach. */
+  private boolean isSought(Event.Builder bid) {
+    return old.state.getUnfinishedLoweringsList().stream()
+        .anyMatch(
+            it ->
+                it.getBidder().equals(bid.getBidder())
+                    && bid.getCarriedFrom() <= it.getNext()
+                    && bid.getLoweredWithRaise());
   }
 
   /** Whether a lead that rested goes on resting. A lot that closed unopened is offered anew. */

@@ -3,18 +3,26 @@ package gavel.auction.bidding;
 import gavel.auction.bidders.EitherOrs;
 import gavel.auction.bidders.Eligibility;
 import gavel.auction.state.Bidder;
+import gavel.auction.state.Keys;
 import gavel.auction.state.Lot;
+import gavel.auction.state.Records;
 import gavel.auction.state.Sale;
 import gavel.auction.state.WorkingSet;
+import gavel.protocol.auction.LotStatus;
+import gavel.protocol.auction.store.LotRecord;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * A lead on a lot that waits in a sealed sale, as one that was put back does. Like a sealed bid, it
  * uses none of its bidder's limit and takes no either/or lot's place until the lot opens.
  */
-final class RestingLeads {
+public final class RestingLeads {
+  private static final int LOTS_A_SEARCH = 2_000;
+
   private final WorkingSet workingSet;
 
-  RestingLeads(WorkingSet workingSet) {
+  public RestingLeads(WorkingSet workingSet) {
     this.workingSet = workingSet;
   }
 
@@ -29,6 +37,40 @@ final class RestingLeads {
     if (rests(sale, lot)) {
       leader(sale, lot).commit(sale, -lot.committedBy(lot.state.getMaximum()));
       lot.state.setLeadRests(true);
+    }
+  }
+
+  /**
+   * Call before each command. An upgrade visits no lots, so a sale's first commands in format 7
+   * search it for the leads that were put back before.
+   */
+  public void restOlder(Sale sale) {
+    if (!sale.terms().getSealedBook()
+        || sale.state.getLeadsRested()
+        || sale.isStriking()
+        || !workingSet.shard.features().keepsStandings()) {
+      return;
+    }
+    List<LotRecord> part = new ArrayList<>();
+    if (sale.state.getStarted()) {
+      workingSet.records.scanAfter(
+          Keys.lots(sale.id),
+          Keys.lots(sale.id).lot(sale.state.getLeadsRestedThrough()),
+          (_, record) ->
+              part.add(Records.parse(record, LotRecord.parser())) && part.size() < LOTS_A_SEARCH);
+    }
+    for (LotRecord saved : part) {
+      boolean led = saved.getStatus() == LotStatus.UPCOMING && !saved.getLeader().isEmpty();
+      Lot lot = led ? workingSet.findLot(sale, saved.getLot()) : null;
+      if (lot != null && !lot.state.getLeadRests()) {
+        rest(sale, lot);
+        sale.changed(lot);
+      }
+    }
+    if (part.size() < LOTS_A_SEARCH) {
+      sale.state.clearLeadsRestedThrough().setLeadsRested(true);
+    } else {
+      sale.state.setLeadsRestedThrough(part.getLast().getLot());
     }
   }
 

@@ -2,6 +2,7 @@ package gavel.auction.bidding;
 
 import gavel.auction.bidders.EitherOrs;
 import gavel.auction.bidders.Registry;
+import gavel.auction.catalogue.Installer;
 import gavel.auction.state.Bidder;
 import gavel.auction.state.Code;
 import gavel.auction.state.History;
@@ -18,11 +19,15 @@ import gavel.protocol.auction.EitherOr;
 import gavel.protocol.auction.EndEitherOr;
 import gavel.protocol.auction.Event;
 import gavel.protocol.auction.Result;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 
 /**
  * The either/or bids that a timed sale holds while their client leads other lots. Placing one may
- * free another client in turn, so an entry places only so many. See journal/either-or.md.
+ * free another client in turn, so an entry places only so many. Each counts from when its client
+ * was freed, as any bid does from when it was read. See journal/either-or.md.
  */
 public final class WaitingBids {
   /** What placing a bid costs, in reads of a lot. */
@@ -31,7 +36,15 @@ public final class WaitingBids {
   /** How much an entry does before it takes no further client. */
   private static final int READS_AN_ENTRY = 200 * PLACING;
 
+  /** Why a client's turn ended. */
+  private enum Turn {
+    DONE,
+    EXTENDED_A_GROUP,
+    AWAITS_AN_END
+  }
+
   private final WorkingSet workingSet;
+  private final Installer installer;
   private final Timers timers;
   private final Bidding bidding;
   private final Registry registry;
@@ -41,7 +54,13 @@ public final class WaitingBids {
   /** What the entry being applied may still do. */
   private int left = READS_AN_ENTRY;
 
-  public WaitingBids(WorkingSet workingSet, Timers timers, Bidding bidding, Registry registry) {
+  public WaitingBids(
+      WorkingSet workingSet,
+      Timers timers,
+      Bidding bidding,
+      Registry registry,
+      Installer installer) {
+    this.installer = installer;
     this.workingSet = workingSet;
     this.timers = timers;
     this.bidding = bidding;
@@ -63,75 +82,115 @@ public final class WaitingBids {
     Shard shard = workingSet.shard;
     return !sale.isPaused()
         && !sale.isStriking()
-        && !sale.isInstalling()
-        && !workingSet.clocks.hasEndBetween(sale, shard.heard(sale), shard.now());
+        && (datesBids()
+            || !(sale.isInstalling()
+                || workingSet.clocks.hasEndBetween(sale, shard.heard(sale), shard.now())));
   }
 
   /** Places the bids of the clients who have been freed, as far as the entry may. */
   void place(Sale sale) {
-    if (sale.state.getFreedClientsCount() == 0 || !takesBids(sale)) {
+    var state = sale.state;
+    if (state.getFreedClientsCount() == 0) {
       return;
     }
+    if (sale.isStriking() && datesBids()) {
+      state.setStrikeHoldsCloses(true);
+    }
+    if (!takesBids(sale)) {
+      return;
+    }
+    List<String> rest = new ArrayList<>();
     int done = 0;
-    while (left > 0 && done < sale.state.getFreedClientsCount()) {
-      if (placeUntilLinked(sale, workingSet.bidder(sale, sale.state.getFreedClients(done)))) {
-        left -= SizeLimits.MAX_GROUP * PLACING;
-      } else {
-        done++;
+    while (left > 0 && done < state.getFreedClientsCount()) {
+      switch (takeTurn(sale, state.getFreedClients(done))) {
+        case EXTENDED_A_GROUP -> left -= SizeLimits.MAX_GROUP * PLACING;
+        case AWAITS_AN_END -> rest.add(state.getFreedClients(done++));
+        case DONE -> done++;
       }
     }
-    List<String> rest = sale.state.getFreedClientsList().stream().skip(done).distinct().toList();
-    sale.state.clearFreedClients().addAllFreedClients(rest);
-    if (!rest.isEmpty()) {
+    if (done < state.getFreedClientsCount()) {
       timers.wakeSoon(sale);
     }
+    state.getFreedClientsList().stream().skip(done).forEach(rest::add);
+    Set<String> queue = new LinkedHashSet<>(rest);
+    state.getFreedClientsList().stream()
+        .filter(it -> !queue.contains(it))
+        .forEach(state::removeFreedAt);
+    state.clearFreedClients().addAllFreedClients(queue);
   }
 
-  /** Stops at a bid that extends a closing group, and returns whether it met one. */
-  private boolean placeUntilLinked(Sale sale, Bidder client) {
+  /** Whoever loses a lead to these bids is freed as of their date, however late they are placed. */
+  private Turn takeTurn(Sale sale, String client) {
+    var state = sale.state;
+    long date = state.getFreedAtOrDefault(client, workingSet.shard.now());
+    int queued = state.getFreedClientsCount();
+    Turn turn = placeAll(sale, client, date);
+    for (int i = queued; datesBids() && i < state.getFreedClientsCount(); i++) {
+      String outbid = state.getFreedClients(i);
+      state.putFreedAt(outbid, Math.min(date, state.getFreedAtOrThrow(outbid)));
+    }
+    return turn;
+  }
+
+  private Turn placeAll(Sale sale, String id, long date) {
+    Bidder client = workingSet.bidder(sale, id);
     List<EitherOr> groups = List.copyOf(client.state.getEitherOrsList());
     List<String> all = groups.stream().flatMap(it -> it.getLotsList().stream()).toList();
-    left -= (1 + all.size()) * (countsWork() ? 1 : PLACING);
+    left -= (1 + all.size()) * (datesBids() ? 1 : PLACING);
     // Re-offers from before format 7 have no shortcuts.
     all.forEach(goods -> new Offerings(workingSet).shorten(sale, workingSet.lot(sale, goods)));
     for (EitherOr group : groups) {
       for (String goods : group.getLotsList()) {
         Lot lot = eitherOrs.lastOffering(sale, goods);
-        long end = lot.state.getEndsAt();
-        place(sale, lot, client, group);
-        if (lot.state.getEndsAt() != end && !lot.state.getClosingGroup().isEmpty()) {
-          return true;
+        Event held = lot.hasHeldBids() && !lot.isClosed() ? book.find(sale, lot, client) : null;
+        Turn turn = held == null ? Turn.DONE : place(sale, lot, client, group, held, date);
+        if (turn != Turn.DONE) {
+          return turn;
         }
       }
     }
-    return false;
+    return Turn.DONE;
   }
 
-  /** Before format 7 each of a client's lots counted as placed, and no check was counted. */
-  private boolean countsWork() {
+  /**
+   * Before format 7 a bid counted from when it was placed. Each of a client's lots then cost as
+   * much as placing one, and no check was counted.
+   */
+  private boolean datesBids() {
     return workingSet.shard.features().keepsStandings();
   }
 
-  private void place(Sale sale, Lot lot, Bidder client, EitherOr group) {
-    boolean mayWait = lot.hasHeldBids() && !lot.isOver(sale, workingSet.shard.now());
-    Event held = mayWait ? book.find(sale, lot, client) : null;
-    if (held == null) {
-      return;
+  private Turn place(Sale sale, Lot lot, Bidder client, EitherOr group, Event held, long date) {
+    Shard shard = workingSet.shard;
+    installer.prepareForBid(sale, lot.id(), client.id);
+    installer.prepareOthers(sale, lot.id());
+    if (datesBids() && InTime.mustWait(workingSet, sale, lot, held.getAmount(), date)) {
+      return Turn.AWAITS_AN_END;
     }
-    left -= countsWork() ? group.getLotsCount() : 0;
-    if (eitherOrs.check(sale, lot, client) != null) {
-      return;
-    }
-    left -= countsWork() ? PLACING : 0;
-    book.remove(sale, lot, held.getAmount(), held.getSequence());
     long end = lot.state.getEndsAt();
+    boolean over = lot.isOver(sale, shard.now());
+    if (over && end <= Math.max(date, sale.state.getEndsToldThrough())) {
+      return Turn.DONE;
+    }
+    left -= datesBids() ? group.getLotsCount() : 0;
+    if (eitherOrs.check(sale, lot, client) != null) {
+      return Turn.DONE;
+    }
+    left -= datesBids() ? PLACING : 0;
+    if (over) {
+      shard.backdateTo(end - 1);
+    }
+    book.remove(sale, lot, held.getAmount(), held.getSequence());
     var refusal = bidding.placeWaiting(sale, lot, client, SealedBook.toPlay(held));
     if (refusal == null) {
       OwnBids.amend(workingSet.records, sale, lot, client, own -> own.clearHeld().clearHeldAs());
     } else {
       book.drop(sale, lot, client, SealedBook.dropped(held, refusal.getCode()));
     }
-    InTime.finish(workingSet, sale, lot, end, Long.MAX_VALUE);
+    InTime.finish(workingSet, sale, lot, end, datesBids() ? date : Long.MAX_VALUE);
+    return lot.state.getEndsAt() != end && !lot.state.getClosingGroup().isEmpty()
+        ? Turn.EXTENDED_A_GROUP
+        : Turn.DONE;
   }
 
   /** The bids that it holds go with it, or the client would then buy all of those lots. */

@@ -133,8 +133,7 @@ final class OtherGoods {
   }
 
   private boolean sharesTitle(LotSpec lot) {
-    return part.getLotsList().stream().filter(it -> it.getTitle().equals(lot.getTitle())).count()
-        > 1;
+    return file.getSharedTitlesList().contains(lot.getTitle());
   }
 
   private Traits traits(LotSpec row) {

@@ -11,8 +11,10 @@ import gavel.auction.state.WorkingSet;
 import gavel.protocol.auction.AdjustOrBuilder;
 import gavel.protocol.auction.Adjustment;
 import gavel.protocol.auction.Amounts;
+import gavel.protocol.auction.BuyerClass;
 import gavel.protocol.auction.ChargedAs;
 import gavel.protocol.auction.LotStatus;
+import gavel.protocol.auction.Settlement;
 import gavel.protocol.auction.SettlementView;
 import gavel.protocol.auction.store.ChargeTerms;
 import gavel.protocol.auction.store.OwnBid;
@@ -80,7 +82,7 @@ final class AdjustedCharges {
     String present = buyer.state.getBuyerClass();
     Owed owed = byTerms(sale, lot, buyer, present, hammer, terms);
     if (binds && given.getBidder().isEmpty() && given.getPaddle() == 0) {
-      Owed asBefore = byTerms(sale, lot, buyer, chargedClass(lot, present), hammer, terms);
+      Owed asBefore = byTerms(sale, lot, buyer, chargedClass(sale, lot, present), hammer, terms);
       owed = restates || total(asBefore) < total(owed) ? asBefore : owed;
     }
     Amounts amounts = withStated(lot, buyer, given, owed, terms == null);
@@ -100,13 +102,44 @@ final class AdjustedCharges {
     return owed.with(ChargeLines.restate(standing, premium, tax));
   }
 
-  /** The class by which a sold lot is charged now, if that was recorded. */
-  static String chargedClass(Lot lot, String otherwise) {
-    if (lot.state.getAdjustmentsCount() == 0) {
-      return lot.state.getChargedAs().getBuyerClass();
+  /**
+   * The class by which a sold lot is charged now. Before format 7 that was not recorded, so it is
+   * the class that explains the last amounts which the terms gave this buyer.
+   */
+  String chargedClass(Sale sale, Lot lot, String otherwise) {
+    String buyer = lot.buyer();
+    for (Adjustment made : lot.state.getAdjustmentsList().reversed()) {
+      if (!made.getBuyer().equals(buyer)) {
+        return otherwise;
+      }
+      if (made.hasBuyerClass()) {
+        return made.getBuyerClass();
+      }
+      if (!made.getPremiumStated() && !made.getTaxStated()) {
+        return classThatGives(sale, lot, made.getAmounts(), otherwise);
+      }
     }
-    Adjustment last = lot.state.getAdjustmentsList().getLast();
-    return last.hasBuyerClass() ? last.getBuyerClass() : otherwise;
+    Settlement close = lot.state.getSettlement();
+    return close.getBuyer().equals(buyer)
+        ? classThatGives(
+            sale, lot, Settlements.amounts(close), lot.state.getChargedAs().getBuyerClass())
+        : otherwise;
+  }
+
+  private String classThatGives(Sale sale, Lot lot, Amounts booked, String likeliest) {
+    ChargeTerms terms = terms(sale, lot);
+    if (terms == null) {
+      return likeliest;
+    }
+    Bidder buyer = workingSet.bidder(sale, lot.buyer());
+    Stream<String> listed =
+        charges.withPresentClasses(sale, terms).getBuyerClassesList().stream()
+            .map(BuyerClass::getCode);
+    return Stream.concat(Stream.of(likeliest, ""), listed)
+        .filter(
+            it -> booked.equals(byTerms(sale, lot, buyer, it, booked.getHammer(), terms).amounts()))
+        .findFirst()
+        .orElse(likeliest);
   }
 
   private static long total(Owed owed) {

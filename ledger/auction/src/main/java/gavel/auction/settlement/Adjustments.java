@@ -152,7 +152,7 @@ public final class Adjustments {
     new ChargedIn(workingSet, sale, lot, "").record();
     var correction = draft(lot);
     Settlements.charge(correction, buyer, settlements.view(lot).getAmounts());
-    String charged = AdjustedCharges.chargedClass(lot, buyer.state.getBuyerClass());
+    String charged = charges.chargedClass(sale, lot, buyer.state.getBuyerClass());
     record(sale, lot, correction, command);
     noteClass(lot, charged);
   }

@@ -3,7 +3,6 @@ package gavel.auction.state;
 import gavel.protocol.auction.RegistrationStatus;
 import gavel.protocol.auction.store.BidderRecord;
 import gavel.protocol.house.HouseBidder;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A bidder in one sale, in memory. One who is not registered has only a count of keys. */
@@ -77,10 +76,8 @@ public final class Bidder extends Cached {
 
   /** Has any either/or bids that wait for this client looked at, at the end of the entry. */
   public void noteFreed() {
-    List<String> freed =
-        state.getEitherOrsCount() > 0 && sale.isTimed() ? sale.state.getFreedClientsList() : null;
-    if (freed != null && (freed.isEmpty() || !freed.getLast().equals(id))) {
-      sale.state.addFreedClients(id);
+    if (state.getEitherOrsCount() > 0 && sale.isTimed()) {
+      sale.noteFreed(id);
     }
   }
 }

@@ -7,6 +7,7 @@ import gavel.protocol.auction.store.SaleRecord;
 import gavel.protocol.auction.store.SaleState;
 import gavel.protocol.auction.store.SaleStateOrBuilder;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +45,7 @@ public final class Sale extends Cached {
   /** Holds its {@link LotIndex}, under its id, while that is in use. */
   private final Cache.Shelf<String, LotIndex> index;
 
+  private final Shard shard;
   private final LateRows shardsLateRows;
   private SaleRecord record;
   private Increments increments;
@@ -52,9 +54,11 @@ public final class Sale extends Cached {
       String id,
       SaleRecord record,
       SaleState saved,
+      Shard shard,
       Records records,
       Cache cache,
       LateRows lateRows) {
+    this.shard = shard;
     shardsLateRows = lateRows;
     this.id = id;
     this.record = record;
@@ -67,6 +71,25 @@ public final class Sale extends Cached {
     lots = cache.newShelf();
     bidders = cache.newShelf();
     index = cache.newShelf();
+  }
+
+  /** Queues a client whose waiting either/or bids count from now. */
+  void noteFreed(String client) {
+    if (state.getFreedClientsCount() == 0
+        || !state.getFreedClientsList().getLast().equals(client)) {
+      state.addFreedClients(client);
+    }
+    if (shard.features().keepsStandings()) {
+      state.putFreedAt(
+          client, Math.min(shard.now(), state.getFreedAtOrDefault(client, Long.MAX_VALUE)));
+    }
+  }
+
+  /** No later end may close, since a waiting bid in the queue may be in time for it. */
+  long firstFreedAt() {
+    return state.getFreedAtCount() == 0 || isPaused()
+        ? Long.MAX_VALUE
+        : Collections.min(state.getFreedAtMap().values());
   }
 
   /** Its bidders go with it. */

@@ -115,11 +115,12 @@ public final class Timers {
       Sale sale = workingSet.saleToChange(sales.get(i));
       gapsLeft -= sale.unsavedGaps;
       long cutoff = heard.of(sale.id);
+      long closable = Math.min(cutoff, sale.firstFreedAt());
       if (sale.isInstalling()
           && !sale.isPaused()
           && !sale.isDraft()
           && shard.features().runsDuringImports()) {
-        sweepDuringImport(sale, cutoff, left, close, installation);
+        sweepDuringImport(sale, closable, left, close, installation);
       }
       if (sale.isStriking() && !sale.isPaused() && shard.features().closesDuringStrikes()) {
         sweepDuringStrike(sale, cutoff, left, close);
@@ -132,7 +133,7 @@ public final class Timers {
       long through =
           sale.isPaused()
               ? Math.min(cutoff, sale.state.getPausedAt())
-              : cutoff - sale.importWaitedMs();
+              : Math.min(closable, cutoff - sale.importWaitedMs());
       left -= held ? 1 : Math.max(1, sweep(sale, through, left, close));
       if (installation.advance(sale) || longCommand.test(sale)) {
         left = 0;

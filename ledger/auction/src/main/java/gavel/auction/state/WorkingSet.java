@@ -88,7 +88,7 @@ public final class WorkingSet {
         return null;
       }
       SaleState state = records.get(Keys.saleState(id), SaleState.parser());
-      sale = new Sale(id, record, state, records, cache, lateRows);
+      sale = new Sale(id, record, state, shard, records, cache, lateRows);
       sales.add(id, sale, Weights.of(sale));
     }
     return sale;

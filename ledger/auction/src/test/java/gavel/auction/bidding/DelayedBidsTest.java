@@ -27,6 +27,8 @@ import gavel.protocol.auction.Pause;
 import gavel.protocol.auction.PutBidders;
 import gavel.protocol.auction.Result;
 import gavel.protocol.disk.Batch;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Entries that are logged after a lot's end, while bids from before it are still on their way. */
@@ -73,6 +75,45 @@ class DelayedBidsTest {
     accepted(enter(forPaddle(2, 200)));
     room.closeDue();
     assertThat(room.history("1")).anyMatch(event -> event.getBidder().equals("B"));
+  }
+
+  /** A leads lot 1, and her bid on lot 2 waits for that. */
+  private void eitherOr(long secondEnd) {
+    room = Saleroom.of(terms().setSoftCloseMs(0), lot("1"), lot("2").setEndsAt(secondEnd));
+    accepted(room.put(client("A", 1)));
+    for (String lot : List.of("1", "2")) {
+      accepted(enter(forPaddle(1, 150).setLot(lot).setKind(BidKind.MAX).setEitherOr("chairs")));
+    }
+    room.tickUntil(END - 500);
+  }
+
+  @Test
+  void aClientWhoIsOutbidAtTheLastMomentIsInTimeForALotThatEndsWithIt() {
+    eitherOr(END);
+    accepted(parse(apply(END + 300, HEARD, bid("B", 200), END - 150)));
+    room.closeDue();
+    assertThat(room.settlement("1").getBuyer()).isEqualTo("B");
+    assertThat(room.settlement("2").getBuyer()).isEqualTo("A");
+  }
+
+  @Test
+  void oneWhoIsOutbidAfterItsEndIsNot() {
+    eitherOr(END - 100);
+    accepted(parse(apply(END - 50, HEARD, bid("B", 200), END - 60)));
+    room.runUntil(END);
+    assertThat(room.settlement("1").getBuyer()).isEqualTo("B");
+    assertThat(room.settlement("2").getBuyer()).isEmpty();
+  }
+
+  @Test
+  void aWaitingBidIsPlacedDuringAnImport() {
+    eitherOr(END);
+    var list = PutBidders.newBuilder();
+    IntStream.range(10, 60).forEach(n -> list.addBidders(client("C" + n, n)));
+    ImportSteps.of(room.staff().setPutBidders(list).build(), 1).forEach(room::entry);
+    accepted(room.exact("B", "1", 200));
+    room.runUntil(END);
+    assertThat(room.settlement("2").getBuyer()).isEqualTo("A");
   }
 
   private Result enter(ClientBid.Builder bid) {

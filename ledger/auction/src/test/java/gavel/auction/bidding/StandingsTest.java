@@ -203,10 +203,8 @@ class StandingsTest {
     assertThat(room.view("2").getLeader()).isEqualTo(byStaff ? "ada" : "");
   }
 
-  /** An open bug: an upgrade visits no lots, so this lead is still among what Ada has committed. */
   @Test
-  @Tag("known-limit")
-  void aLeadThatWasPutBackInFormat6StillUsesItsBiddersLimit() {
+  void aLeadThatWasPutBackInFormat6RestsAfterTheUpgrade() {
     room = Saleroom.inFormat(6);
     open(live().setSealedBook(true));
     accepted(room.put(bidder("ada").setLimit(pounds(300))));
@@ -214,13 +212,12 @@ class StandingsTest {
     act("2", Action.OPEN, Action.UNSPECIFIED);
     room.upgrade();
     act("1", Action.OPEN);
-    assertThat(room.view("1").getLeader()).isEmpty();
+    assertThat(room.view("1").getLeader()).isEqualTo("ada");
   }
 
-  /** An open bug: format 6 did not record which class a close had charged. */
-  @Test
-  @Tag("known-limit")
-  void anAdjustmentStillForgetsAClassThatWasGivenBetweenABidAndItsCloseInFormat6() {
+  @ParameterizedTest
+  @ValueSource(strings = {"close", "adjustment", "stated premium"})
+  void anAdjustmentKeepsTheClassThatFormat6ChargedLast(String last) {
     room = Saleroom.inFormat(6);
     var terms = live().setTaxBps(2_000);
     terms.addPremiumBuilder().setBps(2_000);
@@ -229,11 +226,17 @@ class StandingsTest {
     room.max("ada", "1", 300);
     accepted(room.put(bidder("ada").setBuyerClass("export")));
     act("1", Action.OPEN, Action.HAMMER, Action.CONFIRM);
+    if (!last.equals("close")) {
+      var adjust = Adjust.newBuilder().setLot("1").setHammer(pounds(95));
+      accepted(
+          room.send(
+              room.staff().setAdjust(last.equals("adjustment") ? adjust : adjust.setPremium(7))));
+    }
     assertThat(room.settlement("1").getAmounts().getTax()).isZero();
     accepted(room.upgrade().put(bidder("ada").setBuyerClass("")));
     accepted(
         room.send(room.staff().setAdjust(Adjust.newBuilder().setLot("1").setHammer(pounds(90)))));
-    assertThat(room.settlement("1").getAmounts().getTax()).isPositive();
+    assertThat(room.settlement("1").getAmounts().getTax()).isZero();
   }
 
   /** A premium, a platform, and a fee of 5 for bids from this source. */
@@ -399,12 +402,9 @@ class StandingsTest {
     accepted(reoffer(carry("1").addAllStrike(bids("1"))));
   }
 
-  /**
-   * An open bug: the lowering could not list the earlier maximum, and the strike cannot read it.
-   */
-  @Test
-  @Tag("known-limit")
-  void aMaximumOver25000MovesBeforeAStruckRaiseStillStaysLowered() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRaiseIsStruckOnlyWithAMaximumThatWasLoweredOver25000MovesBack(boolean carriedFirst) {
     var terms = live();
     terms.addIncrementsBuilder().setStep(1);
     open(terms);
@@ -417,20 +417,22 @@ class StandingsTest {
         room.send(
             room.staff()
                 .setLowerMaximum(LowerMaximum.newBuilder().setLot("1").setAmount(pounds(700)))));
-    long raise =
-        room.ask(query(Query.Kind.BIDS).setLot("1")).getHistory().getEvents(0).getSequence();
-    reoffer(carry("1").addStrike(raise).setBidsAStep(Moves.A_STEP));
-    while (room.machine.isStriking(Saleroom.SALE)) {
-      room.entry(OwnerCommands.carryOn(Saleroom.SALE));
+    if (carriedFirst) {
+      reoffer(carry("1").setBidsAStep(Moves.A_STEP));
+      while (room.machine.isStriking(Saleroom.SALE)) {
+        room.entry(OwnerCommands.carryOn(Saleroom.SALE));
+      }
     }
-    assertThat(room.ask(query(Query.Kind.BOOK).addLots("1-R")).getBook().getLines(0).getMaximum())
-        .isEqualTo(pounds(700));
+    String lot = carriedFirst ? "1-R" : "1";
+    long raise =
+        room.ask(query(Query.Kind.BIDS).setLot(lot)).getHistory().getEvents(0).getSequence();
+    Result refused = reoffer(carry(lot).addStrike(raise).setBidsAStep(Moves.A_STEP));
+    assertThat(code(refused)).isEqualTo("lot_conflict");
+    assertThat(refused.getRefusal().getDetail()).containsPattern("strike bids \\d, " + raise);
   }
 
-  /** An open bug: a waiting bid counts from when it is placed, and a long strike puts that off. */
   @Test
-  @Tag("known-limit")
-  void aWaitingBidStillLapsesIfItsLotEndsDuringALongStrike() {
+  void aWaitingBidCountsThoughItsLotEndsDuringALongStrike() {
     long end = room.now + 3_000;
     room.open(
         terms().setSoftCloseMs(0),
@@ -449,7 +451,8 @@ class StandingsTest {
     }
     room.closeDue();
     assertThat(room.view("1").getLeader()).isEqualTo("ben");
-    assertThat(room.view("2").getStatus()).isEqualTo(LotStatus.PASSED);
+    assertThat(room.view("2").getStatus()).isEqualTo(LotStatus.SOLD);
+    assertLeads("2", "ada", 100);
   }
 
   /** An open bug: nothing counts the second offers that were made before format 6. */
