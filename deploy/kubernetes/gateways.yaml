@@ -84,6 +84,8 @@ spec:
             - --tls-key=/etc/gavel-tls/tls.key
             # Uploads are refused without one.
             # - --photographs=s3://BUCKET/PREFIX
+            # The ledgers' archive, which gets a copy of each photograph.
+            # - --archive=s3://BUCKET/PREFIX
           env:
             - name: GAVEL_CORES
               valueFrom:

@@ -141,7 +141,7 @@ public final class ClusterFolder {
     return path().resolve("mail");
   }
 
-  Path photographsDir() {
+  public Path photographsDir() {
     return path().resolve("photographs");
   }
 

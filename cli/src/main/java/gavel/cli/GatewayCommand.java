@@ -3,6 +3,8 @@ package gavel.cli;
 import gavel.gateway.Gateway;
 import gavel.gateway.admission.Limits;
 import gavel.gateway.config.GatewayConfig;
+import gavel.gateway.photographs.ArchivedPhotographs;
+import gavel.ports.ObjectStore;
 import gavel.storage.archive.Stores;
 import java.io.IOException;
 import java.time.Duration;
@@ -10,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -48,6 +51,12 @@ final class GatewayCommand implements Callable<Integer> {
       description = "Where all gateways keep photographs: a shared folder, or s3://BUCKET/PREFIX.")
   @Nullable String photographs;
 
+  @Option(
+      names = "--archive",
+      paramLabel = "URL",
+      description = "The ledgers' --archive, which gets a copy of each photograph.")
+  @Nullable String archive;
+
   @Option(names = "--demo", description = "Let anyone sign in to the demo sales.")
   boolean demo;
 
@@ -73,13 +82,22 @@ final class GatewayCommand implements Callable<Integer> {
         Limits.DEFAULT.with(
             front.connections(), requestRate, bidRate, Duration.ofSeconds(idleSeconds));
     Ports.requireFree(front.listen);
-    GatewayConfig config =
-        front.prepare(
-            limits,
-            signIn,
-            demo,
-            peers,
-            photographs == null ? null : Stores.openPlain(photographs));
+    GatewayConfig config = front.prepare(limits, signIn, demo, peers, openPhotographs());
     return NodeOptions.serve(config.name(), config.listen(), Gateway.start(config));
+  }
+
+  private @Nullable ObjectStore openPhotographs() throws IOException {
+    if (photographs == null) {
+      return null;
+    }
+    ObjectStore store = Stores.openPlain(photographs);
+    if (archive == null) {
+      LoggerFactory.getLogger(GatewayCommand.class)
+          .warn("with no --archive, photographs since the last backup are lost with their store");
+      return store;
+    }
+    var both = new ArchivedPhotographs(store, Stores.openPlain(archive));
+    both.reconcileSoon();
+    return both;
   }
 }

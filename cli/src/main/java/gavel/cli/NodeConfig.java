@@ -56,12 +56,16 @@ final class NodeConfig {
     add("--accounts", cluster.accounts() + "/v1/settlements");
     add("--house-networks", "public,loopback");
     add("--monitor", node.monitorAddress());
+    addArchive(folder, cluster);
+    if (node.witness() != null) {
+      add("--witness", node.witness());
+    }
+  }
+
+  private void addArchive(ClusterFolder folder, ClusterFile cluster) {
     String archive = cluster.archive();
     if (archive != null && !archive.isEmpty()) {
       add("--archive", folder.urlOf(archive));
-    }
-    if (node.witness() != null) {
-      add("--witness", node.witness());
     }
   }
 
@@ -84,6 +88,7 @@ final class NodeConfig {
     add("--mail", folder.mailDir().toUri());
     Folders.create(folder.photographsDir());
     add("--photographs", folder.photographsDir());
+    addArchive(folder, cluster);
   }
 
   private void accounts(ClusterFile cluster, Node node) {

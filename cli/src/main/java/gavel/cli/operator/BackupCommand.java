@@ -26,9 +26,11 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
@@ -47,7 +49,13 @@ public final class BackupCommand implements Callable<Integer> {
   @Parameters(paramLabel = "FILE", description = "The file to create, with mode 0600.")
   Path file;
 
-  private record Written(long sales, BackupPart digest) {}
+  @Option(
+      names = "--photographs",
+      paramLabel = "URL",
+      description = "The gateways' --photographs, to copy too. A local cluster's are by default.")
+  @Nullable String photographs;
+
+  private record Written(long sales, int photographs, BackupPart digest) {}
 
   /** These are asked last. */
   private final Set<String> brokeOff = new HashSet<>();
@@ -58,6 +66,11 @@ public final class BackupCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     if (Files.exists(file)) {
       throw new CommandFailure(file + " already exists");
+    }
+    if (photographs == null
+        && target.ledgers.isEmpty()
+        && Files.isDirectory(target.folder.photographsDir())) {
+      photographs = target.folder.photographsDir().toString();
     }
     Written written;
     try (var draft = new Draft(file)) {
@@ -70,8 +83,13 @@ public final class BackupCommand implements Callable<Integer> {
     spec.commandLine()
         .getOut()
         .printf(
-            "Backed up. Sales: %d, bytes: %,d.%n%s%n",
-            written.sales, Files.size(file), BackupDigest.describe(written.digest));
+            "Backed up. Sales: %d, bytes: %,d.%n%s%n%s%n",
+            written.sales,
+            Files.size(file),
+            photographs == null
+                ? "It has no photographs. To copy them too, give --photographs."
+                : "Files of photographs: " + written.photographs + ".",
+            BackupDigest.describe(written.digest));
     return 0;
   }
 
@@ -90,8 +108,9 @@ public final class BackupCommand implements Callable<Integer> {
         survey = insistOn(record.getShard(), ledgers, survey, out);
       }
     }
+    int copies = photographs == null ? 0 : BackedUpPhotographs.write(photographs, out);
     long sales = copyDirectory(ledgers, out);
-    return new Written(sales, out.finish(target.secrets().cluster().getFirst()));
+    return new Written(sales, copies, out.finish(target.secrets().cluster().getFirst()));
   }
 
   /** Returns the survey by which the shard was found. It may have moved, or changed its owner. */

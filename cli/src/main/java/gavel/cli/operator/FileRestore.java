@@ -1,9 +1,9 @@
 package gavel.cli.operator;
 
-import com.google.protobuf.InvalidProtocolBufferException;
 import gavel.accounts.ServedCluster;
 import gavel.cli.CommandFailure;
 import gavel.cli.Secrets;
+import gavel.cli.operator.BackupReader.Contents;
 import gavel.directory.Recoveries;
 import gavel.ledger.disk.Workspace;
 import gavel.ledger.houses.RehearsalGuard;
@@ -11,21 +11,15 @@ import gavel.ledger.restore.Restore;
 import gavel.ports.Affiliations;
 import gavel.protocol.auction.BooksGiven;
 import gavel.protocol.auction.Settlement;
-import gavel.protocol.directory.BackupPart;
 import gavel.protocol.directory.Fact;
-import gavel.protocol.directory.Pairs;
 import gavel.storage.RestoredFolder;
-import java.io.BufferedInputStream;
-import java.io.EOFException;
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -33,8 +27,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
-import java.util.zip.GZIPInputStream;
-import java.util.zip.ZipException;
 import org.jspecify.annotations.Nullable;
 
 /** A restore from a backup, onto one node. */
@@ -48,12 +40,9 @@ final class FileRestore {
           + " each house a new token with 'gavel token NAME --role admin --house HOUSE', from which"
           + " it issues the rest. An identity provider's users just sign in again.";
 
-  /** {@code signed} is whether one of the given cluster secrets signed it. */
-  private record Contents(Instant takenAt, List<Fact> facts, BackupPart digest, boolean signed) {}
-
   private final Path file;
   private final TargetCluster target;
-  private final @Nullable String expectedDigest;
+  private final BackupReader reader;
   private final Shortfall shortfall;
   private final HouseBookings houses;
   private final Set<String> localLedgers;
@@ -68,7 +57,7 @@ final class FileRestore {
     this.options = options;
     this.file = file;
     target = options.target;
-    expectedDigest = options.digest;
+    reader = new BackupReader(file, target, options.digest);
     shortfall = options.shortfall;
     houses = options.houses;
     afterEpoch = options.afterEpoch;
@@ -92,23 +81,26 @@ final class FileRestore {
       String clusterId = Affiliations.drawId(new SecureRandom());
       var restore = new Restore(node, clusterId, workspace.keyspaces());
       Contents backup = load(restore, workspace);
-      long last = digest(() -> restore.lastEpoch(backup.facts));
+      long last = digest(() -> restore.lastEpoch(backup.facts()));
       long epoch = Recoveries.forRestoreOfBackup(Math.max(known, last), Instant.now());
       EpochLimit.check(epoch);
       BooksGiven toConfirm = shortfall.toConfirm(books);
       boolean byMark = toConfirm.getByMark();
-      backup.facts.replaceAll(fact -> restoredByMark(fact, byMark ? epoch : 0));
-      backup.facts.replaceAll(this::withReplicas);
-      boolean inPlace = isInPlace(backup.facts);
+      backup.facts().replaceAll(fact -> restoredByMark(fact, byMark ? epoch : 0));
+      backup.facts().replaceAll(this::withReplicas);
+      boolean inPlace = isInPlace(backup.facts());
       boolean copy = !options.takeOver && !inPlace;
       if (copy) {
-        backup.facts.replaceAll(RehearsalGuard::ofACopy);
+        backup.facts().replaceAll(RehearsalGuard::ofACopy);
       }
-      boolean calls = options.takeOver || options.callHouses || (inPlace && backup.signed);
-      backup.facts.replaceAll(
-          fact -> RehearsalGuard.callingAs(calls ? clusterId : "", options.spareAccounts, fact));
-      backup.facts.add(Recoveries.revocationOfAll(Instant.now()));
-      digest(() -> restore.begin(epoch, Instant.now(), backup.facts, workspace::breathe));
+      boolean calls = options.takeOver || options.callHouses || (inPlace && backup.signed());
+      backup
+          .facts()
+          .replaceAll(
+              fact ->
+                  RehearsalGuard.callingAs(calls ? clusterId : "", options.spareAccounts, fact));
+      backup.facts().add(Recoveries.revocationOfAll(Instant.now()));
+      digest(() -> restore.begin(epoch, Instant.now(), backup.facts(), workspace::breathe));
       int unknown = 0;
       Set<String> said = new HashSet<>();
       for (Settlement booking : books.toRestore()) {
@@ -121,7 +113,7 @@ final class FileRestore {
       }
       Map<String, Long> settled = new TreeMap<>();
       digest(() -> settled.putAll(restore.settledLots()));
-      shortfall.check(books, settled, backup.facts.stream().map(Fact::getSale).toList());
+      shortfall.check(books, settled, backup.facts().stream().map(Fact::getSale).toList());
       digest(() -> restore.releaseFinishedSales(workspace::breathe));
       restore.booksRead(Optional.of(toConfirm));
       note(epoch);
@@ -130,13 +122,13 @@ final class FileRestore {
       if (!copy) {
         ServedCluster.handOver(bookedAt, clusterId);
       }
-      out.println(BackupDigest.describe(backup.digest));
+      out.println(BackupDigest.describe(backup.digest()));
       out.printf(
           "Restored the backup of %s into %s as epoch %d. Bookings reconciled: %d.%n"
               + "Start the nodes and the receiver, wait until 'gavel status' says healthy, then resume each paused sale.%n",
-          backup.takenAt, node, epoch, booked.size() - unknown);
+          backup.takenAt(), node, epoch, booked.size() - unknown);
       out.println(TOKENS_VOID);
-      sayHomes(backup.facts);
+      sayHomes(backup.facts());
       out.printf(
           "It is a new cluster, %s, so restart any gateway that is running. Empty ledgers wait for it if given: --join %s%n%s%n",
           clusterId, clusterId, Secrets.howToPin(clusterId));
@@ -146,6 +138,7 @@ final class FileRestore {
       if (byMark || houses.needMarks(toConfirm)) {
         out.println(SECOND_EXPORT);
       }
+      restorePhotographs(backup);
     }
   }
 
@@ -199,72 +192,22 @@ final class FileRestore {
   }
 
   private Contents load(Restore restore, Workspace workspace) throws IOException {
-    List<Fact> facts = new ArrayList<>();
-    var content = new BackupDigest();
-    try (InputStream raw = Files.newInputStream(file);
-        InputStream in =
-            content.watching(new BufferedInputStream(new GZIPInputStream(raw, 1 << 16)))) {
-      BackupPart first = BackupPart.parseDelimitedFrom(in);
-      int format = first == null ? 0 : first.getHeader().getFormat();
-      if (first == null || format < 1 || format > BackupCommand.FORMAT) {
-        throw new CommandFailure(file + " is not a backup that this version can read");
-      }
-      BackupPart last = content.last();
-      boolean complete = false;
-      BackupPart part;
-      while ((part = BackupPart.parseDelimitedFrom(in)) != null && !part.hasDigest()) {
-        last = content.last();
-        if (part.hasPairs()) {
-          Pairs pairs = part.getPairs();
-          digest(() -> restore.load(pairs));
-          workspace.breathe();
-        }
-        facts.addAll(part.getFacts().getFactsList());
-        complete = part.hasFacts() && !part.getFacts().getMore();
-      }
-      // Format 1 had no digest. Reading to the end has gzip check its own sum.
-      if (part == null
-          ? format > 1
-          : !part.getDigest().equals(last.getDigest()) || in.read() >= 0) {
-        throw new ZipException("its content is not what was backed up");
-      }
-      if (!complete || facts.isEmpty()) {
-        throw new EOFException();
-      }
-      BackupPart end = part == null ? last : part;
-      boolean signed = isSigned(end);
-      requireUnaltered(end, signed);
-      return new Contents(
-          Instant.ofEpochMilli(first.getHeader().getTakenAt()), facts, last, signed);
-    } catch (ZipException | EOFException | InvalidProtocolBufferException e) {
-      throw damaged(e);
-    }
+    return reader.read(
+        part -> {
+          if (part.hasPairs()) {
+            digest(() -> restore.load(part.getPairs()));
+            workspace.breathe();
+          }
+        });
   }
 
-  private boolean isSigned(BackupPart last) throws IOException {
-    List<String> secrets = target.hasSecrets() ? target.secrets().cluster() : List.of();
-    return secrets.stream().anyMatch(it -> BackupDigest.signed(last, it).equals(last));
-  }
-
-  /** Whoever can write the file can also renew its digest, or make it look like an old one. */
-  private void requireUnaltered(BackupPart last, boolean signed) {
-    String found = BackupDigest.hex(last);
-    if (expectedDigest != null) {
-      if (!expectedDigest.equalsIgnoreCase(found)) {
-        throw new CommandFailure(file + " does not have that digest; nothing was restored");
-      }
-      return;
-    }
-    if (!signed) {
-      throw new CommandFailure(
-          ("%s may have been altered, since %s. If 'gavel backup' printed this digest for it, or"
-                  + " nobody else can have written it, give --digest %s")
-              .formatted(
-                  file,
-                  last.getSignature().isEmpty()
-                      ? "it has no signature, as before 0.6.0"
-                      : "no cluster secret in --secrets has signed it",
-                  found));
+  private void restorePhotographs(Contents backup) throws IOException {
+    if (backup.photographs() > 0 && options.isLocal()) {
+      BackedUpPhotographs.restore(reader, target.folder.photographsDir().toString(), out);
+    } else if (backup.photographs() > 0) {
+      out.printf(
+          "If the store of photographs is lost too, run: gavel restore %s --photographs URL%n",
+          file);
     }
   }
 
@@ -283,13 +226,7 @@ final class FileRestore {
     } catch (UncheckedIOException diskFault) {
       throw diskFault;
     } catch (RuntimeException e) {
-      throw damaged(e);
+      throw reader.damaged(e);
     }
-  }
-
-  private CommandFailure damaged(Exception cause) {
-    return new CommandFailure(
-        "%s is damaged or is not a backup (%s); nothing was restored".formatted(file, cause),
-        cause);
   }
 }

@@ -58,6 +58,12 @@ public final class RestoreCommand implements Callable<Integer> {
   @Nullable String name;
 
   @Option(
+      names = "--photographs",
+      paramLabel = "URL",
+      description = "With FILE: only put its photographs back in this store, and make no cluster.")
+  @Nullable String photographs;
+
+  @Option(
       names = "--check",
       description = "With --archive: only prove that it can be restored, and change nothing.")
   boolean check;
@@ -140,7 +146,9 @@ public final class RestoreCommand implements Callable<Integer> {
     if (replicas != null && replicas < 1) {
       throw new CommandFailure("--replicas must be at least 1");
     }
-    if (archive != null && file == null) {
+    if (photographs != null) {
+      restorePhotographs(photographs);
+    } else if (archive != null && file == null) {
       new ArchiveRestore(this, archive).run();
     } else if (archive != null || file == null) {
       throw new CommandFailure("give either a backup's FILE or --archive URL");
@@ -167,6 +175,18 @@ public final class RestoreCommand implements Callable<Integer> {
       stopLocalGateways();
     }
     return 0;
+  }
+
+  private void restorePhotographs(String url) throws IOException {
+    if (file == null || archive != null || data != null || check) {
+      throw new CommandFailure(
+          "--photographs takes only a backup's FILE; gateways fetch the archive's by themselves");
+    }
+    var backup = new BackupReader(file, target, digest);
+    if (backup.read(_ -> {}).photographs() == 0) {
+      throw new CommandFailure(file + " has no photographs");
+    }
+    BackedUpPhotographs.restore(backup, url, out());
   }
 
   /** Whether it restores into the folder of a cluster that 'gavel up' made. */

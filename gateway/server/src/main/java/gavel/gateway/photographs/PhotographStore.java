@@ -123,7 +123,7 @@ public final class PhotographStore {
     if (!DIGEST.matcher(id).matches()) {
       throw missing();
     }
-    return id.substring(0, 2) + "/" + id + "-" + size.file();
+    return PhotographNames.of(id, size);
   }
 
   private static Problem missing() {

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import gavel.gateway.auth.Role;
-import gavel.ports.ObjectStore;
+import gavel.gateway.photographs.MemoryStore;
 import java.awt.image.BufferedImage;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -15,7 +15,6 @@ import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import javax.imageio.ImageIO;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -26,44 +25,12 @@ import tools.jackson.databind.json.JsonMapper;
 class PhotographsApiTest extends ApiFixture {
   private static final String PHOTOGRAPHS = SALE + "/photographs/";
 
-  private final Map<String, ByteString> stored = new TreeMap<>();
-  private boolean storeFails;
-
-  private final class Store implements ObjectStore {
-    @Override
-    public boolean create(String name, ByteString content) throws IOException {
-      if (storeFails) {
-        throw new IOException("the disk is full");
-      }
-      return stored.putIfAbsent(name, content) == null;
-    }
-
-    @Override
-    public ByteString get(String name) throws IOException {
-      ByteString content = stored.get(name);
-      if (content == null) {
-        throw new DamagedException(name);
-      }
-      return content;
-    }
-
-    @Override
-    public List<String> list(String prefix, String after, int most) {
-      return stored.keySet().stream()
-          .filter(name -> name.startsWith(prefix) && name.compareTo(after) > 0)
-          .limit(most)
-          .toList();
-    }
-
-    @Override
-    public void delete(String name) {
-      stored.remove(name);
-    }
-  }
+  private final MemoryStore store = new MemoryStore();
+  private final Map<String, ByteString> stored = store.objects;
 
   @BeforeEach
   void startWithAStore() {
-    photographs = new Store();
+    photographs = store;
     gateway = gateway(false);
     put(SALE, admin, "{'title':'T','currency':'GBP','kind':'live','registration':'open'}").is(201);
   }
@@ -277,7 +244,7 @@ class PhotographsApiTest extends ApiFixture {
       keep("a", "small", Arrays.copyOf(jpeg(8), length)).is(400);
     }
     keep("a", "large", jpeg(2048)).is(201);
-    storeFails = true;
+    store.full = true;
     keep("a", "small", jpeg(8)).is(503, "code=store_unavailable");
     get(PHOTOGRAPHS + hash("a"), admin).is(200, "stored=false");
     attach("1", "1.jpg", "a", "").refuses(400, "invalid", "every size");

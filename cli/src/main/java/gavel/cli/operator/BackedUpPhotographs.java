@@ -1,0 +1,51 @@
+package gavel.cli.operator;
+
+import gavel.cli.CommandFailure;
+import gavel.gateway.photographs.PhotographNames;
+import gavel.ports.ObjectStore;
+import gavel.protocol.directory.BackupPart;
+import gavel.storage.archive.Stores;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** Copies photographs into a backup, and out again. */
+final class BackedUpPhotographs {
+  private BackedUpPhotographs() {}
+
+  /** Call after the shards have been copied, so that it finds all that their lots name. */
+  static int write(String url, BackupFile out) throws IOException {
+    ObjectStore store = Stores.openPlain(url);
+    List<String> names = PhotographNames.in(store);
+    for (String name : names) {
+      var copy = BackupPart.Photograph.newBuilder().setName(name).setJpeg(store.get(name));
+      out.write(BackupPart.newBuilder().setPhotograph(copy).build());
+    }
+    return names.size();
+  }
+
+  /** Adds those that the store lacks. The backup must have been read once, which proves it. */
+  static void restore(BackupReader backup, String url, PrintWriter out) throws IOException {
+    ObjectStore store = Stores.openPlain(url);
+    store.prepare();
+    var added = new AtomicInteger();
+    int all =
+        backup
+            .read(
+                part -> {
+                  if (part.hasPhotograph() && add(store, part.getPhotograph())) {
+                    added.incrementAndGet();
+                  }
+                })
+            .photographs();
+    out.printf("Files of photographs: %d, of which %s lacked %d.%n", all, url, added.get());
+  }
+
+  private static boolean add(ObjectStore store, BackupPart.Photograph copy) throws IOException {
+    if (!PhotographNames.isOne(copy.getName())) {
+      throw new CommandFailure("the backup has a photograph with an impossible name");
+    }
+    return !store.has(copy.getName()) && store.create(copy.getName(), copy.getJpeg());
+  }
+}

@@ -1,0 +1,139 @@
+package gavel.gateway.photographs;
+
+import com.google.protobuf.ByteString;
+import gavel.ports.ObjectStore;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A store of photographs with a second copy of each in the archive's store, so that either may be
+ * lost. They are public, and so are not encrypted there. See journal/keeping-photographs.md.
+ */
+public final class ArchivedPhotographs implements ObjectStore {
+  private static final Logger log = LoggerFactory.getLogger(ArchivedPhotographs.class);
+  private static final String FOLDER = "photographs/";
+
+  /** A gateway that has just started may have a crowd to let in first. */
+  private static final Duration REST = Duration.ofMinutes(1);
+
+  private final ObjectStore store;
+  private final ObjectStore archived;
+
+  public ArchivedPhotographs(ObjectStore store, ObjectStore archive) {
+    this.store = store;
+    archived = new Folder(archive);
+  }
+
+  @Override
+  public boolean create(String name, ByteString content) throws IOException {
+    archived.create(name, content);
+    return store.create(name, content);
+  }
+
+  /** A sender who is told no sends it again, which gives it to both. */
+  @Override
+  public boolean has(String name) throws IOException {
+    return store.has(name) && archived.has(name);
+  }
+
+  @Override
+  public ByteString get(String name) throws IOException {
+    try {
+      return store.get(name);
+    } catch (IOException failure) {
+      try {
+        return archived.get(name);
+      } catch (DamagedException _) {
+        // Only the store can say that there is no such photograph.
+        throw failure;
+      }
+    }
+  }
+
+  @Override
+  public List<String> list(String prefix, String after, int most) throws IOException {
+    return store.list(prefix, after, most);
+  }
+
+  @Override
+  public void delete(String name) throws IOException {
+    archived.delete(name);
+    store.delete(name);
+  }
+
+  /** Gives each of the two what only the other has, and returns how many copies that took. */
+  int reconcile() throws IOException {
+    List<String> inStore = PhotographNames.in(store);
+    List<String> inArchive = PhotographNames.in(archived);
+    return copy(inStore, store, new HashSet<>(inArchive), archived)
+        + copy(inArchive, archived, new HashSet<>(inStore), store);
+  }
+
+  private static int copy(List<String> names, ObjectStore from, Set<String> had, ObjectStore to)
+      throws IOException {
+    int copied = 0;
+    for (String name : names) {
+      // Other gateways may be doing the same.
+      if (!had.contains(name) && !to.has(name) && to.create(name, from.get(name))) {
+        copied++;
+      }
+    }
+    return copied;
+  }
+
+  /** Reconciles the two once, on a thread that tries until it can. */
+  public void reconcileSoon() {
+    Thread.ofPlatform().name("photographs").daemon().start(this::reconcileUntilDone);
+  }
+
+  private void reconcileUntilDone() {
+    while (true) {
+      try {
+        Thread.sleep(REST);
+        log.atInfo().addKeyValue("copied", reconcile()).log("the archive has every photograph");
+        return;
+      } catch (IOException e) {
+        log.atWarn()
+            .addKeyValue("cause", e.toString())
+            .log("the photographs could not be compared with the archive's");
+      } catch (InterruptedException _) {
+        return;
+      }
+    }
+  }
+
+  /** The photographs' part of the archive, which outlasts every cluster's. */
+  private record Folder(ObjectStore archive) implements ObjectStore {
+    @Override
+    public boolean create(String name, ByteString content) throws IOException {
+      return archive.create(FOLDER + name, content);
+    }
+
+    @Override
+    public boolean has(String name) throws IOException {
+      return archive.has(FOLDER + name);
+    }
+
+    @Override
+    public ByteString get(String name) throws IOException {
+      return archive.get(FOLDER + name);
+    }
+
+    @Override
+    public List<String> list(String prefix, String after, int most) throws IOException {
+      return archive.list(FOLDER + prefix, after.isEmpty() ? "" : FOLDER + after, most).stream()
+          .map(name -> name.substring(FOLDER.length()))
+          .toList();
+    }
+
+    @Override
+    public void delete(String name) throws IOException {
+      archive.delete(FOLDER + name);
+    }
+  }
+}

@@ -1,0 +1,48 @@
+package gavel.gateway.photographs;
+
+import com.google.protobuf.ByteString;
+import gavel.ports.ObjectStore;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/** A store of photographs that a test can empty or break. */
+public final class MemoryStore implements ObjectStore {
+  public final Map<String, ByteString> objects = new TreeMap<>();
+  public boolean full;
+  boolean down;
+
+  @Override
+  public boolean create(String name, ByteString content) throws IOException {
+    if (full || down) {
+      throw new IOException("the disk is full");
+    }
+    return objects.putIfAbsent(name, content) == null;
+  }
+
+  @Override
+  public ByteString get(String name) throws IOException {
+    ByteString content = objects.get(name);
+    if (down) {
+      throw new IOException("the store is down");
+    }
+    if (content == null) {
+      throw new DamagedException(name);
+    }
+    return content;
+  }
+
+  @Override
+  public List<String> list(String prefix, String after, int most) {
+    return objects.keySet().stream()
+        .filter(name -> name.startsWith(prefix) && name.compareTo(after) > 0)
+        .limit(most)
+        .toList();
+  }
+
+  @Override
+  public void delete(String name) {
+    objects.remove(name);
+  }
+}
