@@ -1,6 +1,7 @@
 // Plays a fleet's pages through a fault with the real `Stream`, on simulated sockets and time.
 //   node simulate.mjs CLIENT_FOLDER FAULT [NAME=NUMBER ...]
-// FAULT is restart, zone, one, frozen-zone or frozen-one. One page here stands for `scale`.
+// FAULT is restart, zone or one, or any of them after frozen-, for machines that go silent.
+// One page here stands for `scale`.
 import { resolve } from "node:path";
 import { pathToFileURL } from "node:url";
 
@@ -48,7 +49,7 @@ class Server {
   sockets = new Set();
 
   take(socket) {
-    if (this.frozen) return;
+    if (this.frozen) return void this.line.push(socket);
     if (!this.listens) return void (counts.refused++, socket.end());
     this.line.push(socket);
     if (!this.busy) this.serve();
@@ -141,10 +142,13 @@ const struck = { restart: hosts, zone: hosts.filter((_, i) => i % 3 === 2), one:
 for (const server of struck.map((host) => servers.get(host))) {
   if (fault.startsWith("frozen")) server.frozen = true;
   else server.kill();
-  if (fault !== "restart") continue;
+  if (!fault.endsWith("restart")) continue;
   const slowness = 1 + Math.random() / 2;
   server.readyAt = now + Math.max(set.ready, set.closed) * slowness;
-  at(now + set.closed * slowness, () => (server.listens = true));
+  at(now + set.closed * slowness, () => {
+    server.kill();
+    Object.assign(server, { listens: true, frozen: false }).serve();
+  });
 }
 const waits = [];
 const lost = pages.filter((stream) => struck.includes(new URL(stream.gateway).host));
