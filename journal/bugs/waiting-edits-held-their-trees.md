@@ -7,7 +7,7 @@
 **Cause.** Saving and editing a lot kept the parsed body, unchecked, while they read the sale. That tree was 48 times the body's size, and the reservation allowed for 8.
 
 **Fix.** Both check that the body is an object, keep only its bytes, and parse it again once the wait is over. In one run on three shared cores the peak was then 942 MiB.
-Another house's bids still got 503 in that run, 41 of 86, which was not traced.
+Another house's bids still got 503 in that run, 41 of 86, for [another reason](edits-cost-a-gateway-its-lease.md).
 
 **Cost.** A second parse for each save or edit of one lot.
 

@@ -107,10 +107,9 @@ final class Request {
     }
   }
 
-  /** Whether it is a save by staff that costs the ledgers as much as many bids. */
+  /** Whether it is from staff, and costs its lane or the ledgers as much as many bids. */
   boolean isLongSave() {
     return body.length >= StateMachine.BULK_COMMAND_BYTES
-        && route.method().equals(HttpMethod.PUT)
         && caller != null
         && caller.role() != Role.BIDDER;
   }

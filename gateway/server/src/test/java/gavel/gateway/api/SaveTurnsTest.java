@@ -53,6 +53,15 @@ class SaveTurnsTest extends ApiFixture {
     put(LOT, admin, LARGE).is(503, "code=overloaded");
   }
 
+  @Test
+  void anEditWaitsForItsTurnUnparsedAsASaveDoes() {
+    put(LOT, admin, "{'title':'T','opening':1}").is(201);
+    gateway.saveTurns().take(ledger, "h", 1 << 20, _ -> {}, () -> {});
+    gateway.saveTurns().take(ledger, "h", 1 << 20, _ -> {}, () -> {});
+    post(LOT + "/edit", admin, "{'images':[" + "[],".repeat(5000) + "[]]}")
+        .is(503, "code=overloaded");
+  }
+
   private void flood(int saves) {
     for (int lot = 0; lot < saves; lot++) {
       var request =
