@@ -80,24 +80,38 @@ public final class Newcomer extends SimpleChannelInboundHandler<ByteBuf> impleme
 
   @Override
   public void enter() {
-    if (channel instanceof EpollSocketChannel socket && socket.tcpInfo().state() != ESTABLISHED) {
-      // It has hung up, and the lane has yet to hear so.
-      channel.close();
-      return;
-    }
-    try {
-      channel.pipeline().remove(this);
-      admit.get().greet(Unpooled.wrappedBuffer(hello), scheduler.loop.millis() - cameAt);
-    } catch (RuntimeException bug) {
-      ConnectionErrors.drop(channel, bug);
-    }
+    ifOpen(
+        () -> {
+          if (channel instanceof EpollSocketChannel socket
+              && socket.tcpInfo().state() != ESTABLISHED) {
+            // It has hung up, and the lane has yet to hear so.
+            channel.close();
+          } else {
+            channel.pipeline().remove(this);
+            admit.get().greet(Unpooled.wrappedBuffer(hello), scheduler.loop.millis() - cameAt);
+          }
+        });
   }
 
   /** A reset is one packet, and leaves the gateway no closed socket to keep. */
   @Override
   public void turnAway() {
-    channel.config().setOption(ChannelOption.SO_LINGER, 0);
-    channel.close();
+    ifOpen(
+        () -> {
+          channel.config().setOption(ChannelOption.SO_LINGER, 0);
+          channel.close();
+        });
+  }
+
+  /** A closed channel stays in line until Netty removes its handlers, in a later task. */
+  private void ifOpen(Runnable step) {
+    try {
+      if (channel.isOpen()) {
+        step.run();
+      }
+    } catch (RuntimeException bug) {
+      ConnectionErrors.drop(channel, bug);
+    }
   }
 
   @Override

@@ -83,6 +83,17 @@ class NewcomerTest implements Loop, Inlet.Reader {
     assertThat(scheduler.door.waiting()).isZero();
   }
 
+  /**
+   * Netty removes a closed channel's handlers in a later task, and the door's turn may be first.
+   */
+  @Test
+  void oneThatHasJustBeenClosedIsLeftAlone() {
+    Newcomer newcomer = channel.pipeline().get(Newcomer.class);
+    channel.unsafe().closeForcibly();
+    newcomer.enter();
+    assertThat(channel.pipeline().get(Inlet.class)).isNull();
+  }
+
   @Test
   void oneThatSaysNothingTakesNoTurnAtFirstButIsNotLeftAtTheDoor() {
     isShut = false;
