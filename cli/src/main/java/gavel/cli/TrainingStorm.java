@@ -138,7 +138,6 @@ final class TrainingStorm {
         }
         send("POST", sale + "/lots/" + lot() + "/bids", token, "{" + offer() + "}");
       }
-      // The first refusal that names a sum initialises BigDecimal, which takes about 70 ms.
       send("POST", sale + "/lots/1/bids", token, "{\"amount\":99999999,\"max_total\":1}");
       send("GET", sale + "/my/bids", token, "");
       stream.abort();

@@ -3,7 +3,6 @@ package gavel.auction.state;
 import gavel.protocol.auction.Amounts;
 import gavel.protocol.auction.SaleTerms;
 import gavel.protocol.auction.store.ChargeTerms;
-import java.math.BigDecimal;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -27,8 +26,15 @@ public final class Money {
     };
   }
 
+  /** It does without BigDecimal, whose first use stops the thread for 30 to 70 ms. */
   public static String format(long amount, String currency) {
-    return BigDecimal.valueOf(amount, minorDigits(currency)).toPlainString() + " " + currency;
+    int places = minorDigits(currency);
+    var text = new StringBuilder(Long.toUnsignedString(Math.abs(amount)));
+    if (places > 0) {
+      text.insert(0, "0".repeat(Math.max(0, places + 1 - text.length())));
+      text.insert(text.length() - places, '.');
+    }
+    return text.insert(0, amount < 0 ? "-" : "").append(' ').append(currency).toString();
   }
 
   public static ChargeTerms chargeTerms(SaleTerms terms, String taxCode) {

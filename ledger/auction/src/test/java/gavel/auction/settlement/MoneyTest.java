@@ -32,6 +32,19 @@ import net.jqwik.api.constraints.LongRange;
 import org.junit.jupiter.api.Test;
 
 class MoneyTest {
+  /** Refusals that name a sum are stored, so their bytes may never change. */
+  @Property
+  void aSumIsWrittenAsAPlainDecimal(@ForAll long amount, @ForAll @IntRange(max = 18) int shift) {
+    long sum = amount / (long) Math.pow(10, shift);
+    for (String currency : List.of("JPY", "GBP", "KWD", "CLF")) {
+      assertThat(Money.format(sum, currency))
+          .isEqualTo(
+              BigDecimal.valueOf(sum, Money.minorDigits(currency)).toPlainString()
+                  + " "
+                  + currency);
+    }
+  }
+
   @Test
   void taxIsOnThePremium() {
     var terms = terms().addPremium(tier(0, 2400)).setTaxBps(2000);
