@@ -28,6 +28,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -427,8 +429,12 @@ public final class Finality implements Leases.Host {
 
   private List<LaneReport> reports() {
     LaneLinks lanes = publisher.lanes();
+    // Every lane names much the same sales, and only the database can say that one is not here.
+    Map<String, Boolean> here = new HashMap<>();
+    Function<String, Boolean> lookUp = auction::hasSale;
+    Predicate<String> hasSale = sale -> here.computeIfAbsent(sale, lookUp);
     return lanes.all().stream()
-        .map(link -> link.report(shard, ownedAt, lanes.hasDied(link, shard), auction::hasSale))
+        .map(link -> link.report(shard, ownedAt, lanes.hasDied(link, shard), hasSale))
         .toList();
   }
 
