@@ -22,7 +22,9 @@ final class Shares {
   private final double trust;
 
   Shares(List<BroadcasterHealth> pool) {
-    List<BroadcasterHealth> measured = pool.stream().filter(it -> it.getSpeed() > 0).toList();
+    List<BroadcasterHealth> all = pool.stream().filter(it -> it.getSpeed() > 0).toList();
+    List<BroadcasterHealth> current = all.stream().filter(it -> !it.getOutgrown()).toList();
+    List<BroadcasterHealth> measured = current.isEmpty() ? all : current;
     if (measured.isEmpty()) {
       usual = USUAL_SPEED;
       trust = 0;
@@ -38,9 +40,11 @@ final class Shares {
     trust = spread > noise ? 1 - noise / spread : 0;
   }
 
-  /** In watchers, like a speed. */
+  /** In watchers, like a speed. An outgrown one can only show that a machine is slow. */
   double capacity(BroadcasterHealth health) {
-    return health.getSpeed() == 0 ? usual : usual * Math.pow(health.getSpeed() / usual, trust);
+    double believed =
+        health.getSpeed() == 0 ? usual : usual * Math.pow(health.getSpeed() / usual, trust);
+    return health.getOutgrown() ? Math.min(believed, usual) : believed;
   }
 
   private static double median(

@@ -39,6 +39,7 @@ final class Membership {
     Speed speed =
         lanes.stream().map(lane -> lane.fanout.drill.speed()).reduce(Speed::plus).orElseThrow();
     health.setSpeed(speed.mean()).setSlowest(speed.slowest()).setFastest(speed.fastest());
+    health.setOutgrown(first.fanout.drill.isOutgrown());
     shared.pool.speed.set(health.getSpeed());
     shared.pool.fit.set(health.getUnfitMs() == 0 ? 1 : 0);
     return Offers.of(first.api, shared.draining, shared.sockets.get(), health.getSpeed())

@@ -59,6 +59,15 @@ public final class Drill {
     return speed;
   }
 
+  /** Whether its speed is that of a much smaller audience, as it is while a crowd arrives. */
+  public boolean isOutgrown() {
+    return !samples.isEmpty() && isOutgrown(samples.getLast());
+  }
+
+  private boolean isOutgrown(Sample sample) {
+    return OUTGROWN * sample.audience() < lane.seats.count();
+  }
+
   /** Call on any one lane, about once a second while all are calm. */
   public boolean isDue() {
     boolean isSettled = isSettledSince(looked);
@@ -96,7 +105,7 @@ public final class Drill {
   private void keep(int measured) {
     int seated = lane.seats.count();
     owed = owed == 0 && differ(measured, speed.mean()) ? SAMPLES_KEPT - 1 : Math.max(0, owed - 1);
-    samples.removeIf(sample -> OUTGROWN * sample.audience() < seated);
+    samples.removeIf(this::isOutgrown);
     samples.add(new Sample(Math.max(1, measured), seated));
     if (samples.size() > SAMPLES_KEPT) {
       samples.remove();

@@ -93,9 +93,12 @@ class DrillTest {
   @Test
   void forgetsWhatItMeasuredWithAFewPages() {
     drillFor(20);
+    assertThat(fanout.drill.isOutgrown()).isFalse();
     admit(3_000);
+    assertThat(fanout.drill.isOutgrown()).isTrue();
     nanosAWrite *= 2;
     assertThat(drillFor(2)).isEqualTo(1);
+    assertThat(fanout.drill.isOutgrown()).isFalse();
     assertThat(speed()).isBetween(4_700, 5_300);
   }
 
