@@ -114,7 +114,7 @@ export async function revokeASignIn(world) {
   await press(staff, "Revoke");
   await fits(staff, "staff-revoke");
   await press(staff, "Cancel");
-  await staff.getByRole("link", { name: "revoked" }).click();
+  await staff.getByRole("link", { name: "revoked", exact: true }).click();
   await staff.getByRole("link", { name: "Bidders", exact: true }).click();
   await staff.getByRole("table").getByRole("button", { name: "Revoke" }).click();
   await staff.getByRole("dialog").getByRole("button", { name: "Revoke" }).click();
