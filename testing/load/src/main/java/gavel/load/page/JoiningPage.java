@@ -222,6 +222,9 @@ final class JoiningPage extends Page {
     Message state = board.takeClock(clock, message);
     if (state != null) {
       super.receive(state);
+    } else {
+      // It may be the answer to a join.
+      settle(clock.lot());
     }
   }
 

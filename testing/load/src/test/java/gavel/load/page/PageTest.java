@@ -79,6 +79,11 @@ class PageTest implements Client.Listener {
     told.add(standing + " at " + version);
   }
 
+  @Override
+  public void current() {
+    told.add("current");
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {1, 48})
   void catchesAnOlderVersionOfAnyLot(int number) {
@@ -201,6 +206,13 @@ class PageTest implements Client.Listener {
     assertThat(messages.violations()).isEmpty();
     hear(clocks.formatted(number, 7, 8));
     assertThat(messages.violations()).hasSize(1);
+  }
+
+  @Test
+  void aMovedClockAnswersAWatch() {
+    page.expect(Board.bit(48));
+    hear("{'type':'clocks','lots':['48'],'from':[1],'versions':[2],'ends':[9]}");
+    assertThat(told).containsExactly("current");
   }
 
   private int dialsInNineSeconds() {
