@@ -18,6 +18,8 @@ import org.jspecify.annotations.Nullable;
 final class Tls {
   private static @Nullable SslContext dialer;
 
+  private static @Nullable SslContext listener;
+
   private Tls() {}
 
   /** Loads BoringSSL the first time, so call it off the loop. */
@@ -29,11 +31,20 @@ final class Tls {
     return dialer;
   }
 
-  static SslContext listener() throws IOException {
+  /** One for the process, so that it can be made before it is needed. */
+  static synchronized SslContext listener() throws IOException {
+    if (listener == null) {
+      listener = newListener();
+    }
+    return listener;
+  }
+
+  private static SslContext newListener() throws IOException {
     try {
       KeyPair keys = Certificates.newKeys();
       X509Certificate own = Certificates.server(keys.getPublic(), List.of("gavel"), keys);
-      return build(SslContextBuilder.forServer(keys.getPrivate(), own));
+      // It asks for no certificate, but would read all the JDK's authorities if it were given none.
+      return build(SslContextBuilder.forServer(keys.getPrivate(), own).trustManager(own));
     } catch (GeneralSecurityException e) {
       throw new IOException("Cannot make a TLS certificate", e);
     }
