@@ -1,16 +1,25 @@
 package gavel.cli;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.locks.LockSupport;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.LongStream;
 import org.slf4j.LoggerFactory;
 
 /**
  * The classes that a server initialised while {@link PrepareCommand} recorded it. The JVM compiles
  * a recorded method as soon as every class that it uses is initialised, so a server initialises
- * them all as it starts, and its compilers work before the first storm.
+ * them all, and its compilers work before the first storm. See journal/starting-fast.md.
+ *
+ * <p>That takes seconds of CPU, so it gives way to the start and to a waiting crowd. The list keeps
+ * the recorded order. So wherever initialisers use each other, this thread enters where one of the
+ * server's own did, and adds no new way for them to deadlock.
  */
 final class EagerClasses {
   /** A line of the JVM's log. The names of generated classes do not match. */
@@ -19,6 +28,12 @@ final class EagerClasses {
   /** These bring the quick compiler a few hundred methods. */
   private static final int CLASSES_A_STEP = 200;
 
+  private static final long GLANCE_NANOS = 25_000_000;
+  private static final long REST_NANOS = 200_000_000;
+
+  /** A crowd has returned by then, and a server that is always busy must not stay slow. */
+  private static final long GIVES_WAY_NANOS = 30_000_000_000L;
+
   private EagerClasses() {}
 
   static void write(Path jvmLog, Path list) throws IOException {
@@ -26,36 +41,54 @@ final class EagerClasses {
     Files.write(list, matcher.results().map(each -> each.group(1).replace('/', '.')).toList());
   }
 
-  /** Call it before other threads start, since initialisers that use each other can deadlock. */
-  static void initialise() throws IOException {
-    initialise(false);
-  }
-
-  /**
-   * The same, for a server whose crowd may be waiting, and would otherwise meet the interpreter. It
-   * keeps in step with the quick compiler, which searches its whole queue for each method.
-   */
-  static void initialiseAndCompile() throws IOException {
-    initialise(true);
-  }
-
-  private static void initialise(boolean inStep) throws IOException {
+  /** Returns at once. */
+  static void initialiseInSpareTime() {
     String list = System.getProperty("gavel.classes");
-    if (list == null) {
-      return;
+    if (list != null) {
+      Thread.ofPlatform().name("warm-up").daemon().start(() -> initialise(Path.of(list)));
     }
+  }
+
+  /** It keeps in step with the quick compiler, which searches its whole queue for each method. */
+  private static void initialise(Path list) {
+    long began = System.nanoTime();
     var compilers = new Compilers();
-    int count = 0;
-    for (String name : Files.readAllLines(Path.of(list))) {
-      if (inStep && ++count % CLASSES_A_STEP == 0) {
-        compilers.awaitQuick();
+    try {
+      List<String> names = Files.readAllLines(list);
+      for (int i = 0; i < names.size(); i++) {
+        if (i % CLASSES_A_STEP == 0) {
+          while (System.nanoTime() - began < GIVES_WAY_NANOS && isBusy()) {
+            LockSupport.parkNanos(REST_NANOS);
+          }
+          compilers.awaitQuick();
+        }
+        initialise(names.get(i));
       }
-      try {
-        Class.forName(name);
-      } catch (ClassNotFoundException | LinkageError e) {
-        // A library made it, or tried it and did without.
-        LoggerFactory.getLogger(EagerClasses.class).debug("skipped {}: {}", name, e.toString());
-      }
+      LoggerFactory.getLogger("Node").info("compiled the recorded code");
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Whether the server's own threads use over a third of a core just now. */
+  private static boolean isBusy() {
+    long before = cpuNanos();
+    LockSupport.parkNanos(GLANCE_NANOS);
+    return cpuNanos() - before > GLANCE_NANOS / 3;
+  }
+
+  /** The compilers' threads are hidden from this count. */
+  private static long cpuNanos() {
+    var threads = ManagementFactory.getThreadMXBean();
+    return LongStream.of(threads.getAllThreadIds()).map(threads::getThreadCpuTime).sum();
+  }
+
+  private static void initialise(String name) {
+    try {
+      Class.forName(name);
+    } catch (ClassNotFoundException | LinkageError e) {
+      // A library made it, or tried it and did without.
+      LoggerFactory.getLogger(EagerClasses.class).debug("skipped {}: {}", name, e.toString());
     }
   }
 }

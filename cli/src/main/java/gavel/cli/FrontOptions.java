@@ -89,7 +89,7 @@ final class FrontOptions {
           "Where clients reach it, or its cell's balancer, so that they can be steered here.")
   @Nullable URI advertise;
 
-  @Option(names = "--no-warm-up", description = "Listen sooner, and load code when it is needed.")
+  @Option(names = "--no-warm-up", description = "Load and compile code only when it is needed.")
   boolean noWarmUp;
 
   @Option(
@@ -166,7 +166,7 @@ final class FrontOptions {
     }
     String name = givenName != null ? givenName : GatewayName.onThisMachine(listen);
     if (!noWarmUp) {
-      EagerClasses.initialiseAndCompile();
+      EagerClasses.initialiseInSpareTime();
     }
     Secrets secrets = node.secrets();
     List<IdentityProvider> trusted = providers.stream().map(IdentityProvider::parse).toList();

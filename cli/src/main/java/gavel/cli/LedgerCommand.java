@@ -196,8 +196,8 @@ final class LedgerCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    EagerClasses.initialise();
-    LedgerProcess.preload();
+    LedgerProcess.preload(listen);
+    EagerClasses.initialiseInSpareTime();
     Secrets secrets = node.secrets();
     var networks = new HouseNetworks(houseNetworks);
     requireInMemory(witness);
@@ -219,7 +219,7 @@ final class LedgerCommand implements Callable<Integer> {
       throw new CommandFailure("--webhook-seconds must be from 1 to 60");
     }
     Duration timeout = Duration.ofSeconds(webhookSeconds);
-    ObjectStore store = archive == null ? null : Stores.open(archive, secrets.archive());
+    ObjectStore store = archive == null ? null : Stores.openAndPreload(archive, secrets.archive());
     var cold =
         archive == null ? ColdStore.NONE : Stores.cold(archive, secrets.archive(), coldStore);
     var config =

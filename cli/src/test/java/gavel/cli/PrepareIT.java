@@ -32,9 +32,12 @@ class PrepareIT {
       Run run = run(copy, "-XX:AOTMode=on -Xlog:class+load,aot+codecache+init", role, "--help");
       assertThat(run.succeeded())
           .contains("gavel.cli.Gavel source: shared objects file")
+          .contains("picocli.CommandLine source: shared objects file")
           .doesNotContain("AOT code entries");
       assertThat(run.err()).isEmpty();
     }
+    assertThat(run(copy, "-Xlog:class+load", "ledger", "--help").succeeded())
+        .contains("s3.DefaultS3Client source: shared objects file");
   }
 
   @Test
@@ -49,7 +52,8 @@ class PrepareIT {
   void theRecordingReachedTheBidsAndTheSettlements() throws Exception {
     Path cache = cacheIn(Run.GAVEL.resolveSibling("."));
     assertThat(Files.readAllLines(cache.resolve("ledger.classes")))
-        .contains("gavel.auction.bidding.Bidding", "gavel.auction.settlement.Settlements");
+        .contains("gavel.auction.bidding.Bidding", "gavel.auction.settlement.Settlements")
+        .contains("gavel.transport.Tls", "gavel.ledger.archive.StreamEnd");
     assertThat(Files.readAllLines(cache.resolve("gateway.classes")))
         .contains("gavel.gateway.fanout.Screen", "gavel.catalogue.Amounts");
     assertThat(Files.readAllLines(cache.resolve("broadcaster.classes")))

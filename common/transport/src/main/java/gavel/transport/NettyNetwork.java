@@ -30,6 +30,9 @@ import org.slf4j.LoggerFactory;
 public final class NettyNetwork implements Network, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(NettyNetwork.class);
 
+  /** For the JVMs of a training run, which should record what links between machines do. */
+  public static final String ENCRYPT_LOOPBACK = "-Dgavel.encryptLoopback=true";
+
   private static final int MAX_LINKS = 16_384;
   private static final long WARNING_GAP_MILLIS = 1000;
 
@@ -46,7 +49,11 @@ public final class NettyNetwork implements Network, AutoCloseable {
   private long nextWarningAt = Long.MIN_VALUE;
 
   public NettyNetwork(NettyLoop loop, Identity self) {
-    this(loop, self, InetAddress::isLoopbackAddress);
+    this(loop, self, NettyNetwork::isPlain);
+  }
+
+  private static boolean isPlain(InetAddress listener) {
+    return listener.isLoopbackAddress() && !Boolean.getBoolean("gavel.encryptLoopback");
   }
 
   /** Lets tests use TLS on loopback: {@code plaintext} judges the listening end's address. */
@@ -68,7 +75,7 @@ public final class NettyNetwork implements Network, AutoCloseable {
 
   /** Loads in the background what {@link #listen} will need for this address. */
   public static void preload(InetSocketAddress address) {
-    if (!address.isUnresolved() && !address.getAddress().isLoopbackAddress()) {
+    if (!address.isUnresolved() && !isPlain(address.getAddress())) {
       // Any failure happens again in listen, which reports it.
       Thread.startVirtualThread(new FutureTask<>(Tls::listener));
     }

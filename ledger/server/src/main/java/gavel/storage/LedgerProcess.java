@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.ValueLayout;
+import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
@@ -36,7 +37,6 @@ public final class LedgerProcess implements AutoCloseable {
   /** Returns once the node is serving. */
   public static LedgerProcess start(LedgerConfig config, SettlementSink accounts, HouseCalls houses)
       throws IOException {
-    NettyNetwork.preload(config.listen());
     RocksDatabase.loadLibrary();
     var server = new LedgerServer("ledger", config, accounts, houses, LedgerProcess::halt);
     server.beColdFor(COLD_MILLIS);
@@ -50,8 +50,9 @@ public final class LedgerProcess implements AutoCloseable {
     return DataFolder.isMarkedDamaged(dataDir);
   }
 
-  /** Starts unpacking the database's library, which {@link #start} would otherwise wait for. */
-  public static void preload() {
+  /** Starts loading the libraries that {@link #start} would otherwise wait for. */
+  public static void preload(InetSocketAddress listen) {
+    NettyNetwork.preload(listen);
     // Any failure happens again in start, which reports it.
     Thread.startVirtualThread(
         new FutureTask<>(

@@ -1,5 +1,6 @@
 package gavel.storage.archive;
 
+import com.github.luben.zstd.Zstd;
 import gavel.files.Draft;
 import gavel.ledger.archive.ColdStore;
 import gavel.ports.Deadlines;
@@ -43,6 +44,18 @@ public final class Stores {
     return new EncryptedStore(openPlain(url), secrets);
   }
 
+  /**
+   * The same, for a ledger, which may have to read the store before it can serve. Meanwhile this
+   * loads the libraries, and makes the first request, which finds credentials and connects.
+   */
+  public static ObjectStore openAndPreload(String url, List<String> secrets) throws IOException {
+    // Any failure happens again in the ledger's own calls, which report it.
+    SideBySide.THREADS.submit(() -> Zstd.compress(new byte[1]));
+    ObjectStore store = open(url, secrets);
+    SideBySide.THREADS.submit(() -> store.list("clusters/", "", 1));
+    return store;
+  }
+
   /** {@code trusted} is the operator's word that the store outlives any one machine. */
   public static ColdStore cold(String url, List<String> secrets, boolean trusted) {
     String secret = secrets.getFirst();
@@ -78,7 +91,10 @@ public final class Stores {
     }
   }
 
-  /** Its client's thirty jars are kept off the class path, which every process searches. */
+  /**
+   * Its client's thirty jars are only on a ledger's class path, since every process searches its
+   * own.
+   */
   private static ObjectStore s3(String url) throws IOException {
     List<URL> jars = new ArrayList<>();
     try (var files =
