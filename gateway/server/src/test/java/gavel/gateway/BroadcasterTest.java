@@ -119,6 +119,30 @@ class BroadcasterTest extends GatewayFixture {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aStreamWaitsAfterItsHandshakeUntilTokensCanBeTakenOrForAWhile(boolean isListRead)
+      throws Exception {
+    Answer list = owner.revocations;
+    owner.revocations = Answer.getDefaultInstance();
+    X509Bundle identity = identity();
+    SslContext server = server(identity);
+    start(config(1, Limits.DEFAULT, () -> server));
+    SSLSocket page = secureSocket(identity);
+    page.getOutputStream().write(head(UPGRADE + "|"));
+    SSLSocket scraper = secureSocket(identity);
+    scraper.getOutputStream().write(head("GET /metrics HTTP/1.1||"));
+    assertThat(new String(scraper.getInputStream().readAllBytes(), ISO_8859_1))
+        .contains("gavel_gateway_streams 0.0");
+
+    if (isListRead) {
+      owner.revocations = list;
+    } else {
+      time.passForRequests(Duration.ofSeconds(15));
+    }
+    assertThat(page.getInputStream().readNBytes(12)).isEqualTo(head("HTTP/1.1 101"));
+  }
+
   @Test
   void aHeadMayComeByteByByteButNotGoOnForEver() throws IOException {
     start(Limits.DEFAULT);

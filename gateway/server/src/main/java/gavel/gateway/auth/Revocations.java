@@ -125,10 +125,15 @@ public final class Revocations {
     return awaitsList ? Failure.NO_QUORUM : null;
   }
 
+  /** Whether the list has ever been read. No token is taken before that. */
+  public boolean hasBeenRead() {
+    RevocationFeed followed = feed;
+    return followed == null || followed.firstRead.isDone();
+  }
+
   /** Refuses with 503 until the list has been read. */
   public void requireRead() {
-    RevocationFeed followed = feed;
-    if (followed != null && !followed.firstRead.isDone()) {
+    if (!hasBeenRead()) {
       throw KeyWait.problem("the list of revoked tokens has yet to be read from a ledger node");
     }
   }

@@ -57,8 +57,9 @@ public final class Broadcaster implements AutoCloseable {
       Runnable ask = () -> onEach(lane -> lane.streams.spread(RollCall.ASKING, Stream::callRoll));
       shared.places.onFull(new RollCall(first.loop, shared.places, ask)::request);
       TokenClock.start(first.loop, shared.tokens, first.router, first.api.loop());
-      Access.read(shared.tokens, first.router, first.api.loop());
       listener = call(first.loop, () -> new Listener(shared, lanes, port));
+      Access.read(shared.tokens, first.router, first.api.loop());
+      shared.starting = false;
       serveChecks(config.balancer().checks());
       serveChecks(config.balancer().probes());
       Membership.start(shared, lanes);

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
 /** One client's connection, with no Netty channel. At most one write ever waits for room. */
-final class ClientSocket extends QueuedOutlet implements EpollIoHandle {
+final class ClientSocket extends QueuedOutlet implements EpollIoHandle, Newcomers.Newcomer {
   /** Bounds what one client adds to a turn. */
   private static final int READ_BYTES = 16 << 10;
 
@@ -62,6 +62,7 @@ final class ClientSocket extends QueuedOutlet implements EpollIoHandle {
   private byte[] unread = NONE;
   private boolean hasSpoken;
   private boolean awaitsHello;
+  private boolean isPutOff;
   private boolean blocked;
   private boolean inBatch;
   private boolean readable;
@@ -92,9 +93,19 @@ final class ClientSocket extends QueuedOutlet implements EpollIoHandle {
     return addressHash;
   }
 
-  /** Whether it has yet to be answered at all. */
+  /** Whether it waits to be let in. */
   boolean isNew() {
-    return !hasSpoken || awaitsHello;
+    return !hasSpoken || awaitsHello || isPutOff;
+  }
+
+  /** Has its unread input offered again, once streams are let in. */
+  void putOff() {
+    isPutOff = true;
+  }
+
+  @Override
+  public boolean isPutOff() {
+    return isPutOff;
   }
 
   /** Its stream, if that may bid. */
@@ -110,7 +121,7 @@ final class ClientSocket extends QueuedOutlet implements EpollIoHandle {
   public void handle(IoRegistration unused, IoEvent event) {
     EpollIoOps ready = ((EpollIoEvent) event).ops();
     hungUp |= ready.contains(EpollIoOps.EPOLLRDHUP) || ready.contains(EpollIoOps.EPOLLERR);
-    if (ready.contains(EpollIoOps.EPOLLERR) || (hungUp && (paused || awaitsHello))) {
+    if (ready.contains(EpollIoOps.EPOLLERR) || (hungUp && (paused || awaitsHello || isPutOff))) {
       // A dial that was given up must not cost a handshake.
       closeLater();
       return;
@@ -141,7 +152,7 @@ final class ClientSocket extends QueuedOutlet implements EpollIoHandle {
   }
 
   private boolean mayRead() {
-    return readable && !paused && !closed && hello == null;
+    return (readable || isPutOff) && !paused && !closed && hello == null;
   }
 
   void read() {
@@ -149,12 +160,10 @@ final class ClientSocket extends QueuedOutlet implements EpollIoHandle {
       return;
     }
     try {
-      Bytes received = buffers.received;
-      received.clear();
-      int count = socket.recvAddress(received.start(), 0, READ_BYTES);
-      readable = count == READ_BYTES || (hungUp && count > 0);
-      received.advance(Math.max(0, count));
-      if (count < 0 || (count > 0 && !open(received))) {
+      if (isPutOff) {
+        isPutOff = false;
+        offer(unread);
+      } else if (!receive()) {
         close();
       }
     } catch (IOException gone) {
@@ -164,6 +173,16 @@ final class ClientSocket extends QueuedOutlet implements EpollIoHandle {
       close();
     }
     askForTurn();
+  }
+
+  /** Returns false if the connection has ended. */
+  private boolean receive() throws IOException {
+    Bytes received = buffers.received;
+    received.clear();
+    int count = socket.recvAddress(received.start(), 0, READ_BYTES);
+    readable = count == READ_BYTES || (hungUp && count > 0);
+    received.advance(Math.max(0, count));
+    return count == 0 || (count > 0 && open(received));
   }
 
   /** Returns false if its TLS has ended. */
@@ -194,13 +213,16 @@ final class ClientSocket extends QueuedOutlet implements EpollIoHandle {
       transmitSealed();
     }
     if (opened.size() > 0) {
-      byte[] input = opened.copyAfter(unread, 0, opened.size());
-      int taken = protocol.receive(input);
-      boolean isDone = closed || taken == input.length;
-      unread = isDone ? NONE : Arrays.copyOfRange(input, taken, input.length);
-      protocol.heldBytesChanged();
+      offer(opened.copyAfter(unread, 0, opened.size()));
     }
     return goesOn;
+  }
+
+  private void offer(byte[] input) {
+    int taken = protocol.receive(input);
+    boolean isDone = closed || taken == input.length;
+    unread = isDone ? NONE : Arrays.copyOfRange(input, taken, input.length);
+    protocol.heldBytesChanged();
   }
 
   private void helloAnswered(Hello answered) {

@@ -2,13 +2,13 @@ package gavel.gateway.broadcaster;
 
 import gavel.gateway.admission.Line;
 import gavel.gateway.admission.Pressure;
+import gavel.gateway.api.Api;
 import gavel.ports.Loop;
 import gavel.routing.Intake;
 import gavel.routing.Share;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.function.BooleanSupplier;
-import java.util.function.Function;
 
 /**
  * Reads the sockets in short slices, so that no input holds up the sweep or the links. Streams that
@@ -21,9 +21,12 @@ final class Input implements Pressure {
   private static final long RUSH_SLICE_NANOS = 12_000_000;
   private static final long SHUT_TURN_NANOS = 5_000_000;
 
-  /** So many waiting handshakes are a crowd, which lasts until there have long been fewer. */
-  private static final int CROWD = 256;
+  /** Outlasts a restart of the ledgers, and ends before a page gives its dial up. */
+  private static final long PUT_OFF_MILLIS = 15_000;
 
+  private static final long PUT_OFF_POLL_NANOS = 20_000_000;
+
+  /** A crowd lasts until there have long been fewer. */
   private static final long CROWD_LINGERS_NANOS = 500_000_000;
 
   /** One poll reports at least 4,096 sockets, and each that is full doubles the next. */
@@ -33,33 +36,51 @@ final class Input implements Pressure {
 
   private final Loop loop;
   private final Intake intake;
-  private final BooleanSupplier shut;
+  private final Shared shared;
+  private final Loop clock;
+  private final long startedAt;
   private final Batches batches;
   private final Rush rush;
   private final Line<ClientSocket> bidders = new Line<>(Input::read);
   private final Queue<ClientSocket> known = new ArrayDeque<>();
-  private final Queue<ClientSocket> newcomers = new ArrayDeque<>();
+  private final Newcomers<ClientSocket> newcomers;
   private final Runnable turn = this::readTurn;
   private boolean planned;
   private long spentNanos;
   private long crowdUntil;
 
-  /** All input waits while {@code shut} holds, which it must not do for long. */
-  Input(
-      Loop loop,
-      Intake intake,
-      Function<Runnable, Hellos> hellos,
-      BooleanSupplier shut,
-      BooleanSupplier sweepIsBehind) {
-    this.hellos = hellos.apply(this::plan);
+  Input(Shared shared, Loop loop, Loop forHellos, Api.Lane api, BooleanSupplier sweepIsBehind) {
+    hellos = new Hellos(loop::execute, forHellos::execute, shared::certificates, this::plan);
+    newcomers = new Newcomers<>(hellos::hasRoom, this::putsStreamsOff, shared.places::isTrulyFull);
+    this.shared = shared;
+    clock = api.loop();
+    startedAt = clock.millis();
     this.loop = loop;
-    this.intake = intake;
-    this.shut = shut;
+    intake = api.router().intake();
     batches = new Batches(loop, sweepIsBehind, this::plan);
     rush = new Rush(loop.nanos());
     crowdUntil = loop.nanos();
     intake.readsWith(task -> afterPolls(POLLS_TO_SEE_ALL, task));
     intake.queuesWith(bidders::eachOldest);
+    planOnceStreamsAreLetIn();
+  }
+
+  /**
+   * Whether a request for a stream should wait. A page that joins before its token can be taken
+   * signs in again each second, and then needs all its states afresh.
+   */
+  boolean putsStreamsOff() {
+    return shared.starting
+        || (!shared.tokens.revocations().hasBeenRead()
+            && clock.millis() - startedAt < PUT_OFF_MILLIS);
+  }
+
+  private void planOnceStreamsAreLetIn() {
+    if (putsStreamsOff()) {
+      loop.schedule(PUT_OFF_POLL_NANOS, this::planOnceStreamsAreLetIn);
+    } else {
+      plan();
+    }
   }
 
   void add(ClientSocket socket) {
@@ -68,7 +89,11 @@ final class Input implements Pressure {
       Stream bidder = socket.bidder();
       if (bidder == null) {
         socket.awaitsSince = loop.millis();
-        (socket.isNew() ? newcomers : known).add(socket);
+        if (socket.isNew()) {
+          newcomers.add(socket);
+        } else {
+          known.add(socket);
+        }
       } else {
         socket.queuedFrom = intake.seenThrough();
         // Only its house's closes wait for a share's line.
@@ -87,7 +112,7 @@ final class Input implements Pressure {
   }
 
   private boolean areOthersDue() {
-    return batches.isDue(known.size() + (hellos.hasRoom() ? newcomers.size() : 0));
+    return batches.isDue(known.size() + newcomers.due());
   }
 
   /** Runs a task once every stream that may bid, and now has input, is in line, read or paused. */
@@ -100,10 +125,11 @@ final class Input implements Pressure {
   }
 
   private void readTurn() {
-    if (!newcomers.isEmpty()) {
-      intake.waitedAtDoor(loop.millis() - newcomers.element().awaitsSince);
+    ClientSocket first = newcomers.first();
+    if (first != null) {
+      intake.waitedAtDoor(loop.millis() - first.awaitsSince);
     }
-    if (shut.getAsBoolean()) {
+    if (shared.tokens.revocations().isInDoubt()) {
       loop.schedule(SHUT_TURN_NANOS, turn);
       return;
     }
@@ -120,7 +146,7 @@ final class Input implements Pressure {
 
   private void readOthers() {
     long start = loop.nanos();
-    if (newcomers.size() >= CROWD) {
+    if (newcomers.size() >= Newcomers.CROWD) {
       crowdUntil = start + CROWD_LINGERS_NANOS;
     }
     boolean isRush = rush.isOn(newcomers.size(), start);
@@ -140,18 +166,18 @@ final class Input implements Pressure {
     } else {
       spentNanos += loop.nanos() - start;
     }
-    if (known.isEmpty() && newcomers.isEmpty()) {
+    if (known.isEmpty() && newcomers.size() == 0) {
       rush.end();
       batches.allRead();
     }
   }
 
   private boolean readNewcomer() {
-    boolean isDue = !newcomers.isEmpty() && hellos.hasRoom();
-    if (isDue) {
-      read(newcomers.remove());
+    ClientSocket next = newcomers.next();
+    if (next != null) {
+      read(next);
     }
-    return isDue;
+    return next != null;
   }
 
   private static void read(ClientSocket socket) {

@@ -45,13 +45,7 @@ final class Lane {
     this.api = api;
     router = api.router();
     limits = shared.limits;
-    input =
-        new Input(
-            loop,
-            router.intake(),
-            onRoom -> new Hellos(loop::execute, forHellos::execute, shared::certificates, onRoom),
-            shared.tokens.revocations()::isInDoubt,
-            this::isSweepBehind);
+    input = new Input(shared, loop, forHellos, api, this::isSweepBehind);
     fanout =
         new Fanout(
             loop,

@@ -44,6 +44,9 @@ final class Routes implements CheckPort.Checks {
       if (lane.shared.draining) {
         throw new Problem(503, "overloaded", "this broadcaster is stopping; use another");
       }
+      if (lane.shared.starting) {
+        throw new Problem(503, "overloaded", "this broadcaster is starting; use another");
+      }
       if (!lane.router.reachesItsCell()) {
         throw new Problem(503, "no_quorum", "this broadcaster reaches no ledger; use another");
       }

@@ -29,6 +29,7 @@ final class Shared {
   /** Open client sockets, from the moment that each is accepted. */
   final AtomicInteger sockets = new AtomicInteger();
 
+  volatile boolean starting = true;
   volatile boolean draining;
 
   Shared(GatewayConfig config, IntSupplier capacity) {

@@ -31,6 +31,8 @@ final class Upgrade implements Protocol {
   /** RFC 6455, section 1.3. */
   private static final String KEY_SUFFIX = "258EAFA5-E914-47DA-95CA-C5AB0DC85B11";
 
+  private static final String FOR_STREAM = "GET " + Streams.PATH;
+
   /** Closing at once, with a body unread, could reset the answer. */
   private static final long CLOSE_WAIT_NANOS = 2_000_000_000L;
 
@@ -57,6 +59,10 @@ final class Upgrade implements Protocol {
     }
     int end = RequestReader.endOfHead(input);
     if (end == 0) {
+      return 0;
+    }
+    if (lane.input.putsStreamsOff() && new String(input, ISO_8859_1).startsWith(FOR_STREAM)) {
+      socket.putOff();
       return 0;
     }
     answered = true;
