@@ -23,8 +23,9 @@ import org.jspecify.annotations.Nullable;
  * refuse with the reason.
  */
 public final class BidParser {
+  static final int NOT_PLAIN = -1;
+
   private static final int MOST_DIGITS = 16;
-  private static final int NOT_PLAIN = -1;
 
   private static final Word BID = Word.of("\"bid\"");
   private static final Word EXACT = Word.of("\"exact\"");
@@ -50,10 +51,10 @@ public final class BidParser {
           .toArray(BidMember[][]::new);
 
   // Where each member's value lies in the last plain bid, with any quotes.
-  private final int[] starts = new int[MESSAGE_NAMES.length];
-  private final int[] ends = new int[MESSAGE_NAMES.length];
+  final int[] starts = new int[MESSAGE_NAMES.length];
+  final int[] ends = new int[MESSAGE_NAMES.length];
 
-  private final BidRequest unused = new BidRequest();
+  private int lastMembers;
 
   // Most bids name what the last did, and a String that is used again has its hash ready.
   private String sale = "";
@@ -112,9 +113,9 @@ public final class BidParser {
     return bid;
   }
 
-  /** Whether a stream's message is a plain bid in this sale. It makes no object. */
-  public boolean isPlainMessageIn(String sale, byte[] bytes, int length) {
-    return isPlainMessage(bytes, length, unused)
+  /** Whether a stream's message is a plain bid in this sale. The bid gets no texts. */
+  boolean isPlainMessageIn(String sale, byte[] bytes, int length, BidRequest bid) {
+    return isPlainMessage(bytes, length, bid)
         && is(sale, bytes, startOf(BidMember.SALE) + 1, endOf(BidMember.SALE) - 1);
   }
 
@@ -124,12 +125,16 @@ public final class BidParser {
     return (members & BidMember.AMOUNT.bit) != 0 && (members & ~BidMember.BODY_MAY_HAVE) == 0;
   }
 
-  /** Where the value of a member of the last plain bid begins. */
-  public int startOf(BidMember member) {
+  /** Whether the last plain message had this member. */
+  boolean has(BidMember member) {
+    return (lastMembers & member.bit) != 0;
+  }
+
+  private int startOf(BidMember member) {
     return starts[member.index];
   }
 
-  public int endOf(BidMember member) {
+  private int endOf(BidMember member) {
     return ends[member.index];
   }
 
@@ -163,7 +168,8 @@ public final class BidParser {
   }
 
   private boolean isPlainMessage(byte[] bytes, int length, BidRequest bid) {
-    return (members(bytes, 0, length, bid) & BidMember.MESSAGE_NEEDS) == BidMember.MESSAGE_NEEDS;
+    lastMembers = members(bytes, 0, length, bid);
+    return (lastMembers & BidMember.MESSAGE_NEEDS) == BidMember.MESSAGE_NEEDS;
   }
 
   /**
@@ -208,7 +214,7 @@ public final class BidParser {
   }
 
   /** This and the next few return the index after what they read, or {@link #NOT_PLAIN}. */
-  private static int pastValue(BidMember member, byte[] json, int at, int end, BidRequest bid) {
+  static int pastValue(BidMember member, byte[] json, int at, int end, BidRequest bid) {
     if (json[at] == 'n' && !isNeeded(member)) {
       return past(NULL, json, at, end);
     }

@@ -22,6 +22,10 @@ final class SkippingDecoder extends WebSocket13FrameDecoder {
       throws Exception {
     if (betweenFrames) {
       skip.accept(in);
+      if (TextFrames.isCutShort(in)) {
+        // A busy lane's slices of input each end within a bid, which can be taken with the next.
+        return;
+      }
     }
     if (in.isReadable()) {
       super.decode(context, in, out);

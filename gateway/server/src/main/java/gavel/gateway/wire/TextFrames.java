@@ -12,12 +12,15 @@ import java.nio.ByteOrder;
 final class TextFrames {
   static final byte WHOLE_TEXT = (byte) 0x81;
   static final int TWO_BYTE_LENGTH = 126;
+  static final int LONGEST_TEXT = 1024;
   static final int WINDOW_BYTES = 4 << 10;
 
   private static final int MASK_BYTES = 4;
-  private static final int LONGEST_TEXT = 1024;
   private static final VarHandle INTS =
       MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.nativeOrder());
+
+  private static final VarHandle LONGS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.nativeOrder());
 
   /** The frame in hand, unmasked. */
   final byte[] text = new byte[LONGEST_TEXT];
@@ -25,11 +28,26 @@ final class TextFrames {
   int length;
 
   /** Unmasking may read a little past a frame's end. */
-  private final byte[] frames = new byte[WINDOW_BYTES + MASK_BYTES];
+  private final byte[] frames = new byte[WINDOW_BYTES + Long.BYTES];
 
   private int end;
   private int taken;
   private int inHandEnd;
+
+  /** Whether the input is only the start of a masked text frame that is short enough for this. */
+  static boolean isCutShort(ByteBuf input) {
+    int at = input.readerIndex();
+    int bytes = input.readableBytes();
+    if (bytes == 0 || input.getByte(at) != WHOLE_TEXT) {
+      return false;
+    }
+    int code = bytes < 2 ? 0 : input.getUnsignedByte(at + 1) - 0x80;
+    if (code != TWO_BYTE_LENGTH) {
+      return code >= 0 && code < TWO_BYTE_LENGTH && bytes < 2 + MASK_BYTES + code;
+    }
+    int length = bytes < 4 ? 0 : input.getUnsignedShort(at + 2);
+    return length <= LONGEST_TEXT && bytes < 4 + MASK_BYTES + length;
+  }
 
   /** Looks at the front of the input, and leaves it there. */
   void load(ByteBuf input) {
@@ -52,9 +70,10 @@ final class TextFrames {
     if (!shortest || length > LONGEST_TEXT || from + length > end) {
       return false;
     }
-    int key = (int) INTS.get(frames, mask);
-    for (int i = 0; i < length; i += MASK_BYTES) {
-      INTS.set(text, i, (int) INTS.get(frames, from + i) ^ key);
+    long key = Integer.toUnsignedLong((int) INTS.get(frames, mask));
+    key |= key << Integer.SIZE;
+    for (int i = 0; i < length; i += Long.BYTES) {
+      LONGS.set(text, i, (long) LONGS.get(frames, from + i) ^ key);
     }
     inHandEnd = from + length;
     return true;

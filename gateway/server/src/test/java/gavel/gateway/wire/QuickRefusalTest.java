@@ -3,6 +3,8 @@ package gavel.gateway.wire;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import gavel.auction.state.BidRequest;
+import gavel.gateway.bids.BidParser;
 import gavel.gateway.json.Fields;
 import gavel.gateway.json.Problem;
 import gavel.gateway.session.Messages;
@@ -15,6 +17,7 @@ import io.netty.handler.codec.http.websocketx.WebSocket13FrameEncoder;
 import java.io.ByteArrayOutputStream;
 import java.util.Arrays;
 import java.util.Random;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -28,6 +31,7 @@ class QuickRefusalTest {
   @ValueSource(
       strings = {
         "{'type':'bid','sale':'s','lot':'12','key':'k-1','amount':100}",
+        "{'type':'bid','key':'k-1','max_total':120,'amount':100,'lot':'12','sale':'s','edition':0}",
         "{'amount': 5, 'abandon': true, 'key': 'k', 'lot': 'a b', 'sale': 's', 'type': 'bid'}"
       })
   void itSaysWhatTheParserWouldOrLeavesTheMessageAlone(String usual) {
@@ -42,8 +46,11 @@ class QuickRefusalTest {
       for (int changes = random.nextInt(3); changes > 0; changes--) {
         json[random.nextInt(json.length)] = NOISE[random.nextInt(NOISE.length)];
       }
-      quick.refuse(
-          frame(json), "s", Failure.OVERLOADED, refusal -> checkAgainstParser(json, refusal));
+      int refused =
+          quick.refuse(
+              frame(json), "s", Failure.OVERLOADED, refusal -> checkAgainstParser(json, refusal));
+      BidRequest plain = new BidParser().plainMessage(json, json.length);
+      assertThat(refused).isEqualTo(plain != null && plain.sale.equals("s") ? 1 : 0);
     }
   }
 
@@ -64,6 +71,33 @@ class QuickRefusalTest {
     assertThat(quick.refuse(input, "s", Failure.OVERLOADED, sent::writeBytes)).isEqualTo(500);
     assertThat(sent.toByteArray()).isEqualTo(expected.toByteArray());
     assertThat(input.readableBytes()).isEqualTo(40);
+  }
+
+  @Test
+  void bidsThatAreAlikeAreEachRefusedWithTheirOwnValues() {
+    var random = new Random(2);
+    for (int i = 0; i < 5000; i++) {
+      String text = "{'type':'bid','key':'%s','amount':%d,'lot':'%d','sale':'s'}";
+      String key = "k".repeat(1 + random.nextInt(40));
+      byte[] bid =
+          text.formatted(key, 1 + random.nextLong(1L << random.nextInt(40)), i / 7)
+              .replace('\'', '"')
+              .getBytes(UTF_8);
+      Failure why = random.nextBoolean() ? Failure.OVERLOADED : Failure.NO_QUORUM;
+      var sent = new ByteArrayOutputStream();
+      quick.refuse(frame(bid), "s", why, sent::writeBytes);
+      assertThat(sent.toByteArray()).isEqualTo(Messages.error(Problem.of(why), Fields.parse(bid)));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 125, 126, 1024})
+  void aFrameIsCutShortUntilItsLastByte(int length) {
+    ByteBuf whole = frame(new byte[length]);
+    for (int bytes = 1; bytes <= whole.readableBytes(); bytes++) {
+      assertThat(TextFrames.isCutShort(whole.slice(0, bytes)))
+          .isEqualTo(bytes < whole.readableBytes());
+    }
   }
 
   private ByteBuf frame(byte[] text) {
