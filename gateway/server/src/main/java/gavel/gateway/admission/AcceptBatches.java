@@ -22,7 +22,7 @@ public final class AcceptBatches extends ChannelInboundHandlerAdapter {
    * These go on to wait in their lanes. Left in the kernel, most of a crowd would be dropped, and
    * would try again ever more seldom while the gateway stood idle.
    */
-  private static final int WITH_TLS = 64;
+  private static final int WITH_TLS = 256;
 
   /** A longer interval is more likely to be a lull than a turn. */
   private static final long LONGEST_TURN_NANOS = 500_000_000;
