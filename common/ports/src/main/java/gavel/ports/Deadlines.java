@@ -223,8 +223,11 @@ public final class Deadlines {
   /** A lane's door is jammed once a new connection has waited this long for its handshake. */
   public static final long DOOR = STEP;
 
-  /** A connection that may bring a bid is reset, since the bid could not be answered in time. */
-  public static final long TURNED_AWAY = CALL - LEAST_CALL;
+  /**
+   * A connection that may bring a bid is reset. A bid that waited for it in its browser, which
+   * opens only a few, can then wait as long for the next and still be answered in time.
+   */
+  public static final long TURNED_AWAY = TURN;
 
   /** A crowd that a fault has cut off dials within this time, and never pauses for longer. */
   public static final long RETURN = 10_000;
@@ -345,6 +348,7 @@ public final class Deadlines {
     requireRising(DIAL_AFRESH, CONNECT, DEAD_LINK, HANDSHAKE);
     requireRising(LAG, STRAGGLING, SILENCE, UNDECIDED);
     requireRising(RELINK, REVOKE, LAST_WORD);
+    requireRising(2 * TURNED_AWAY + LEAST_CALL, ANSWER);
     requireRising(DOOR, TURNED_AWAY, GAP, RETURN, JAM_ALLOWANCE, LONGEST_RETURN, JAM_PERIOD);
     requireRising(OFFER, REVISIT, IN_USE, VISIT);
     requireRising(REVOCATION_POLL, REVOCATION_CALL, REVOCATION_STALL, REVOCATION);

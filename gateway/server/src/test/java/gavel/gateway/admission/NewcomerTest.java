@@ -68,10 +68,10 @@ class NewcomerTest implements Loop, Inlet.Reader {
   void itsHandlersGetTheWholeHelloAndItsFirstRequestIsDatedByTheWait() throws IOException {
     channel.writeInbound(Unpooled.wrappedBuffer(hello("chromium-request")));
     isShut = false;
-    pass(1000);
+    pass(900);
     assertThat(ByteBufUtil.getBytes(channel.<ByteBuf>readInbound()))
         .isEqualTo(hello("chromium-request"));
-    assertThat(inlet.waitedAtDoor()).isEqualTo(1000);
+    assertThat(inlet.waitedAtDoor()).isEqualTo(900);
     pass(Deadlines.ANSWER);
     assertThat(inlet.waitedAtDoor()).isZero();
   }
