@@ -44,6 +44,9 @@ public final class Finality implements Leases.Host {
   private static final Logger LOG = LoggerFactory.getLogger(Finality.class);
   private static final long REVIEW_MILLIS = 100;
 
+  /** Watermarks that come ahead of their end are reviewed together, so far apart. */
+  private static final long EARLY_REVIEW_MILLIS = 10;
+
   /** Lanes go on turning bids away for a while after the owner was full or slow. */
   private static final long STRAINED_MILLIS = 2 * Deadlines.SICKNESS;
 
@@ -155,9 +158,14 @@ public final class Finality implements Leases.Host {
     return givesUpAt;
   }
 
-  /** Whether a timed end is so near that the watermarks are wanted now. */
+  /** Whether a timed end is so near that a new watermark should be reviewed now. */
   public boolean isUrgent() {
-    return awaitedEnd() != NEVER;
+    return (isAnEndDue() || loop.millis() >= reviewedAt + EARLY_REVIEW_MILLIS)
+        && awaitedEnd() != NEVER;
+  }
+
+  private boolean isAnEndDue() {
+    return auction.nextDeadline() <= clock.now();
   }
 
   /** An end that waits for its own sale's bids must not hide the next, in another sale. */
@@ -250,15 +258,26 @@ public final class Finality implements Leases.Host {
     long end = awaitedEnd();
     long wanted = Math.max(hammerAt, end == NEVER ? NEVER : latestDate(end));
     long changes = publisher.lanes().changes();
-    boolean isNews = changes != reviewedChanges || wanted != reviewedWanted;
-    long period = wanted == NEVER ? REVIEW_MILLIS : isNews ? 1 : Ticker.TICK_MILLIS;
-    if (now >= Math.min(reviewedAt + period, givesUpAt)) {
+    if (now >= Math.min(reviewedAt + reviewPeriod(wanted, changes), givesUpAt)) {
       reviewedAt = now;
       givesUpAt = Long.MAX_VALUE;
       reviewedChanges = changes;
       reviewedWanted = wanted;
       review(now, wanted);
     }
+  }
+
+  private long reviewPeriod(long wanted, long changes) {
+    if (wanted == NEVER) {
+      return REVIEW_MILLIS;
+    }
+    if (wanted != reviewedWanted) {
+      return 1;
+    }
+    if (changes == reviewedChanges) {
+      return Ticker.TICK_MILLIS;
+    }
+    return isAnEndDue() || !hammerSales.isEmpty() ? 1 : EARLY_REVIEW_MILLIS;
   }
 
   private void review(long now, long wanted) {
