@@ -49,6 +49,10 @@ final class TrainingStorm {
   private static final Duration LONGEST_ANSWER = Duration.ofSeconds(30);
   private static final String PAGE_LOTS =
       IntStream.range(0, 24).mapToObj("\"%s\""::formatted).collect(Collectors.joining(","));
+
+  /** What a page's bid says that its bidder was shown. */
+  private static final String SHOWN = ",\"edition\":1,\"max_total\":99999999";
+
   private static final String CATALOGUE =
       IntStream.range(1000, 1200)
           .mapToObj("%s,A Sèvres vase,\"Blue, with gilt\",£900,\"£1,200\",500\r\n"::formatted)
@@ -220,10 +224,11 @@ final class TrainingStorm {
 
   private String offer() {
     var random = ThreadLocalRandom.current();
-    return "\"amount\":%s,\"kind\":\"%s\""
+    return "\"amount\":%s,\"kind\":\"%s\"%s"
         .formatted(
             random.nextInt(3) == 0 ? price.addAndGet(2) : 10,
-            random.nextInt(4) == 0 ? "max" : "exact");
+            random.nextInt(4) == 0 ? "max" : "exact",
+            random.nextInt(3) == 0 ? "" : SHOWN);
   }
 
   private static String key() {
