@@ -53,6 +53,7 @@ final class EagerClasses {
   private static void initialise(Path list) {
     long began = System.nanoTime();
     var compilers = new Compilers();
+    compilers.lowerOptimising();
     try {
       List<String> names = Files.readAllLines(list);
       for (int i = 0; i < names.size(); i++) {

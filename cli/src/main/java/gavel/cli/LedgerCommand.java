@@ -246,6 +246,7 @@ final class LedgerCommand implements Callable<Integer> {
                 Objects.requireNonNullElse(callHouses, ""),
                 new HouseSinks.Rendering(FeedJson::id, FeedJson::body),
                 timeout));
+    ledger.watchCores(new Compilers()::setCoresFull);
     notes.follow(
         cluster,
         () -> ledger.ask(it -> it.agent().isVoting() ? it.agent().nodes() : List.<Node>of()).join(),

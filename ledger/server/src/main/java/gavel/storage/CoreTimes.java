@@ -62,8 +62,11 @@ record CoreTimes(long total, long idle, long own) {
 
   /** Whether the cores have been full, and mostly with other programs' work. */
   boolean isCrowdedSince(CoreTimes before) {
-    long passed = total - before.total;
-    return 100 * (idle - before.idle) <= MOST_IDLE_PERCENT * passed
-        && 100 * (own - before.own) < MOST_OWN_PERCENT * passed;
+    return isFullSince(before)
+        && 100 * (own - before.own) < MOST_OWN_PERCENT * (total - before.total);
+  }
+
+  boolean isFullSince(CoreTimes before) {
+    return 100 * (idle - before.idle) <= MOST_IDLE_PERCENT * (total - before.total);
   }
 }

@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
 import org.slf4j.Logger;
@@ -41,7 +42,6 @@ public final class LedgerProcess implements AutoCloseable {
     var server = new LedgerServer("ledger", config, accounts, houses, LedgerProcess::halt);
     server.beColdFor(COLD_MILLIS);
     server.logStalls();
-    Thread.ofPlatform().name("core-watch").daemon().start(() -> watchCores(server));
     return new LedgerProcess(server);
   }
 
@@ -62,12 +62,18 @@ public final class LedgerProcess implements AutoCloseable {
             }));
   }
 
-  private static void watchCores(LedgerServer server) {
+  /** From now on, tells the node each second how its cores were used, and this whether fully. */
+  public void watchCores(Consumer<Boolean> wereFull) {
+    Thread.ofPlatform().name("core-watch").daemon().start(() -> readCores(wereFull));
+  }
+
+  private void readCores(Consumer<Boolean> wereFull) {
     Path proc = Path.of("/proc");
     CoreTimes before = null;
     while (true) {
       CoreTimes now = CoreTimes.read(proc);
       server.secondPassed(now != null && before != null && now.isCrowdedSince(before));
+      wereFull.accept(now == null || before == null || now.isFullSince(before));
       before = now;
       LockSupport.parkNanos(1_000_000_000);
     }
