@@ -10,6 +10,11 @@ import java.util.Queue;
  * whole crowd's, so they get a slice in each turn, and no answer or heartbeat waits for more.
  */
 final class Express {
+  /** Late beats get as long as they waited for their turn, up to this, and first states half. */
+  private static final long LONGEST_SLICE_NANOS = 20_000_000;
+
+  private static final long SHORTEST_SLICE_NANOS = 2_000_000;
+
   private final Loop loop;
   private final WriteBuffer buffer;
   private final FanoutMetrics metrics;
@@ -22,6 +27,7 @@ final class Express {
   private final Runnable afterInput = this::queueSlice;
   private boolean firstPlanned;
   private boolean slicePlanned;
+  private long slicePlannedAt;
 
   /**
    * @param onStart is called before each run of writes
@@ -67,6 +73,7 @@ final class Express {
   private void planSlice() {
     if (!slicePlanned && !(beats.isEmpty() && soon.isEmpty())) {
       slicePlanned = true;
+      slicePlannedAt = loop.nanos();
       loop.schedule(0, afterInput);
     }
   }
@@ -91,25 +98,23 @@ final class Express {
 
   private void writeSlice() {
     onStart.run();
-    long end = loop.nanos() + buffer.bursts().sliceNanos();
+    long start = loop.nanos();
+    long slice = Math.clamp(start - slicePlannedAt, SHORTEST_SLICE_NANOS, LONGEST_SLICE_NANOS);
     int writes = 0;
-    while (!(beats.isEmpty() && soon.isEmpty()) && loop.nanos() - end < 0) {
-      writes += writeNext() ? 1 : 0;
+    while (!beats.isEmpty() && loop.nanos() - start < slice) {
+      Recipient recipient = beats.remove();
+      recipient.queuedForBeat = false;
+      writes += recipient.writeBriefly() ? 1 : 0;
+    }
+    start = loop.nanos();
+    while (!soon.isEmpty() && loop.nanos() - start < slice / 2) {
+      Recipient recipient = soon.remove();
+      recipient.queuedSoon = false;
+      writes += recipient.write() ? 1 : 0;
     }
     buffer.flush();
     slicePlanned = false;
     planSlice();
     metrics.writes.inc(writes);
-  }
-
-  private boolean writeNext() {
-    Recipient recipient = beats.poll();
-    if (recipient != null) {
-      recipient.queuedForBeat = false;
-      return recipient.writeBriefly();
-    }
-    recipient = soon.remove();
-    recipient.queuedSoon = false;
-    return recipient.write();
   }
 }

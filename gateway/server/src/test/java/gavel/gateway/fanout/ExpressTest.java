@@ -54,8 +54,26 @@ class ExpressTest {
     assertThat(longestTurn).isLessThan(30 * MILLISECOND);
   }
 
+  private void readForLong() {
+    lane.spend(40 * MILLISECOND);
+    lane.schedule(0, () -> lane.execute(this::readForLong));
+  }
+
   @Test
-  void soDoBeatsWhichDoNotWaitForTheStates() {
+  void beatsKeepUpThoughEachTurnIsLong() {
+    List<Page> pages = IntStream.range(0, 15_000).mapToObj(_ -> new Page()).toList();
+    lane.run(20_000, () -> {});
+    pages.forEach(page -> page.longestSilence = 0);
+    lane.schedule(MILLISECOND, this::readForLong);
+    long until = lane.millis() + 10_000;
+    while (lane.millis() < until) {
+      lane.run(1, () -> {});
+    }
+    assertThat(pages).allSatisfy(page -> assertThat(page.longestSilence).isBetween(1L, 3_000L));
+  }
+
+  @Test
+  void beatsNeitherHoldTheLoopNorWaitForTheStates() {
     List<Page> pages = IntStream.range(0, 5_000).mapToObj(_ -> new Page()).toList();
     lane.run(5_000, () -> {});
     lane.setReachable(false);
