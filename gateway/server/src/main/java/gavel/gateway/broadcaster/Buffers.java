@@ -11,7 +11,9 @@ import org.jspecify.annotations.Nullable;
  * then all sealed and then all sent, which is quicker than alternating.
  */
 final class Buffers implements WriteBuffer {
-  private static final int MOST_WRITES = 256;
+  /** No input is read during a batch, and a slice of the sweep is at least one. */
+  private static final int MOST_WRITES = 64;
+
   private static final int MOST_BYTES = 128 << 10;
 
   /** What a socket has just received, and the same decrypted. */
@@ -89,7 +91,7 @@ final class Buffers implements WriteBuffer {
 
   @Override
   public Bursts bursts() {
-    return Bursts.LONG;
+    return Bursts.BROADCASTER;
   }
 
   private ClientSocket socket(int write) {

@@ -11,6 +11,6 @@ public interface WriteBuffer {
   void flush();
 
   default Bursts bursts() {
-    return Bursts.SHORT;
+    return Bursts.GATEWAY;
   }
 }

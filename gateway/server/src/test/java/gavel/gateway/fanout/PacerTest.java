@@ -37,7 +37,7 @@ class PacerTest {
   }
 
   static List<Bursts> bursts() {
-    return List.of(Bursts.SHORT, Bursts.LONG);
+    return List.of(Bursts.GATEWAY, Bursts.BROADCASTER);
   }
 
   @Test
