@@ -104,7 +104,8 @@ function script({ page, tap, sale, rivalBids, closeLot }) {
     ["2.7 s of silence", () => wait(200), []],
     ["2.9 s of silence", () => wait(200), []],
     ["3 s of silence", () => wait(100), []],
-    ["it has backed off from that", () => wait(200), A(DIAL)],
+    ["it has lately lost another stream, so it waits", () => wait(990), []],
+    ["it has waited for 2 s more", () => wait(1010), A(DIAL)],
     ["the other gateway answers", () => (tap.stalled = []), A(join(4), BIDS)],
 
     ["a lot goes stale", () => tap.say({ type: "stale", sale, lot: "1" }), []],

@@ -94,7 +94,30 @@ test("a watcher whose stream keeps falling silent dials less and less", (t) => {
     pass(5000);
     passAnswered(1);
   }
-  assert.equal(sockets.length, 1 + 3);
+  assert.ok(sockets.length <= 1 + 2);
+});
+
+test("a watcher that has just returned bears with its broadcaster's silences", (t) => {
+  const { stream, sockets, pass, dialled, refuse } = inCrowd(t, 0);
+  refuse();
+  sockets[1].readyState = 1;
+  sockets[1].onopen();
+  pass(19_000);
+  sockets[1].say({ type: "pong", id: 0, server_time: "2030-01-01T00:00:19.000Z" });
+  sockets[1].say({ type: "same", lots: ["1"] });
+  pass(5900);
+  assert.deepEqual([stream.stale, dialled()], [true, ["b2"]]);
+  pass(400);
+  assert.equal(dialled().length, 2);
+});
+
+test("a watcher does not hurry to scout for a watch that is only unanswered", (t) => {
+  const { stream, passAnswered, dialled } = inCrowd(t, 0);
+  stream.watch(["2"]);
+  passAnswered(27);
+  assert.deepEqual(dialled(), []);
+  passAnswered(2);
+  assert.deepEqual(dialled(), ["b2"]);
 });
 
 test("in an outage a page scouts only if it is asked to, and at a broadcaster", (t) => {

@@ -388,7 +388,8 @@ test("a gateway that is still sending the lots that it owes is kept", (t) => {
 });
 
 test("a gateway that is only slow to answer a watch gets 8 s before any scout", (t) => {
-  const { stream, sockets, passAnswered } = connected(t);
+  const { stream, sockets, passAnswered, holdBid } = connected(t);
+  holdBid();
   stream.watch(["2"]);
   passAnswered(9);
   assert.deepEqual([sockets.length, stream.stale], [1, true]);

@@ -10,8 +10,8 @@ const MOST_DIALS = 3;
 const MOVE_MS = 2000;
 /** No queue is so long. */
 const HOPELESS_MS = 40_000;
-/** For how long a silence counts against the next. */
-const SILENCES_MS = 60_000;
+/** For how long one loss bears on the next. */
+const LOSSES_MS = 60_000;
 
 /**
  * @typedef {object} Listener
@@ -46,8 +46,8 @@ export class Dialler {
   #scout = new Scout((socket, gateway) => this.#adopt(socket, gateway, true));
   /** It lasts until a server has answered. @type {Search | null} */
   #search;
-  /** When the socket in use lately fell silent. @type {number[]} */
-  #silences = [];
+  /** When searches lately ended. @type {number[]} */
+  #losses = [];
   /** @type {ReturnType<typeof setTimeout> | undefined} */
   #next;
   /** Whether that wait is an urgent page's. */
@@ -90,7 +90,6 @@ export class Dialler {
     if (this.searching) return;
     const unanswered = this.#search;
     const search = (this.#search ??= this.#newSearch(how));
-    if (how === "silent") this.#silences.push(performance.now());
     this.#dialAfter(search, (urgent) =>
       unanswered ? search.refused(this.gateway, urgent) : search.firstWait(urgent),
     );
@@ -135,7 +134,9 @@ export class Dialler {
 
   /** A server has answered, so the next search starts with short waits. */
   succeeded() {
-    if (!this.searching) this.#search = null;
+    if (this.searching) return;
+    if (this.#search?.followsLoss) this.#losses.push(performance.now());
+    this.#search = null;
   }
 
   /**
@@ -170,8 +171,8 @@ export class Dialler {
 
   /** @param {Loss["how"]} how */
   #newSearch(how) {
-    this.#silences = this.#silences.filter((at) => performance.now() - at < SILENCES_MS);
-    const loss = { from: this.gateway, how, silences: this.#silences.length };
+    this.#losses = this.#losses.filter((at) => performance.now() - at < LOSSES_MS);
+    const loss = { from: this.gateway, how, earlier: this.#losses.length };
     return new Search(this.#addresses, this.#broadcasters, loss);
   }
 

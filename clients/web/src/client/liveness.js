@@ -7,6 +7,8 @@ const SILENCE_MS = 3000;
 const REST_MS = 60_000;
 /** A gateway that has just opened a stream has not frozen, but may be busy with a crowd. */
 const FIRST_WORD_MS = 8000;
+/** One of that crowd would only join another. */
+const PATIENT_FIRST_WORD_MS = 20_000;
 /** What has been this long on its way is out of date. */
 const LAG_MS = 2000;
 /** A message whose time is this far from the clock's has waited, or else the clock is wrong. */
@@ -81,12 +83,13 @@ export class Liveness {
   /**
    * Called often. Pings if it is time to, and says whether the socket may be dead.
    * @param {boolean} watching whether the gateway owes it beats
+   * @param {() => boolean} isUrgent
    */
-  isSilent(watching) {
+  isSilent(watching, isUrgent) {
     const now = performance.now();
     this.#noticeSleep(now);
     const [quiet, sincePing] = [now - this.#heardAt, now - this.#pingedAt];
-    if (!this.#spoken) return quiet >= FIRST_WORD_MS;
+    if (!this.#spoken) return quiet >= (isUrgent() ? FIRST_WORD_MS : PATIENT_FIRST_WORD_MS);
     // A hidden tab's timers are slow, so a long quiet alone shows nothing.
     if (this.#pinged)
       return quiet >= SILENCE_MS && sincePing >= SILENCE_MS - (watching ? QUIET_MS : 0);

@@ -2,13 +2,16 @@ import { FIRST_SCOUT_MS, LONGEST_SCOUT_MS } from "./waits.js";
 
 /** A page that has been told not to look still does so now and then, in case nobody else has. */
 const UNASKED_SCOUT_MS = 120_000;
+/** A server that is out of touch says so. One that leaves a watch unanswered has a crowd. */
+const BUSY_SCOUT_MS = 40_000;
 /** When a lot's owner returns, a scout may hear of it just before the page's own server does. */
 const GRACE_MS = 1000;
 
 /**
  * How soon a page needs a lot that is out of touch: its bidder has a bid at `stake`, could bid on
- * one that is `ending`, has the `usual` need, or has been told that it need not look (`none`).
- * @typedef {"stake" | "ending" | "usual" | "none"} Haste
+ * one that is `ending`, or has the `usual` need. Or else its server seems only `busy`, or has said
+ * that it need not look (`none`).
+ * @typedef {"stake" | "ending" | "usual" | "busy" | "none"} Haste
  */
 
 /** @param {number} tries made so far */
@@ -96,6 +99,7 @@ export class Scout {
   /** @param {Haste} haste */
   #ceiling(haste) {
     if (haste === "none") return UNASKED_SCOUT_MS;
+    if (haste === "busy") return BUSY_SCOUT_MS;
     return ceiling(this.#tries) / (haste !== "usual" && this.#tries === 0 ? 2 : 1);
   }
 

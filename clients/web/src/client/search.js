@@ -8,6 +8,8 @@ const CROWD_SPREAD_MS = 1500;
 const HEAD_START_MS = 500;
 /** Before a second dial, if nothing suggests that. The first is probably waiting in a queue. */
 const QUEUE_MS = 2000;
+/** For each earlier loss, a silent server has so much longer to speak. */
+const OVERLOAD_MS = 1000;
 /** A broadcaster's queue is so many times a gateway's. */
 const CROWD_FACTOR = 3;
 /** A restarted server lets its pages back in within about this long, unless it is a slow one. */
@@ -27,7 +29,7 @@ const upToTwice = (least) => least * (1 + Math.random());
  * @typedef {object} Loss
  * @property {string} from its server, or "" if there has been none
  * @property {"closed" | "silent" | "sent away"} how
- * @property {number} silences how many there have lately been before it
+ * @property {number} earlier how many streams the page had lately lost or doubted
  */
 
 /**
@@ -63,15 +65,21 @@ export class Search {
     this.#gatewayAt = this.#lastResortAt();
   }
 
+  get followsLoss() {
+    return this.#loss.from !== "";
+  }
+
   /**
-   * The wait before the first dial. If one server after another falls silent, all are overloaded.
+   * The wait before the first dial. A silence soon after other trouble is likely to be an overload,
+   * which dials would feed.
    * @param {boolean} urgent
    */
   firstWait(urgent) {
-    const { how, silences } = this.#loss;
+    const { how, earlier } = this.#loss;
     if (urgent) return backoff(1);
-    if (how === "silent") return Math.random() * Math.min(RETURN_MS, 200 * 8 ** silences);
-    return this.#inCrowd ? Math.random() * CROWD_SPREAD_MS : backoff(1);
+    if (how !== "silent") return this.#inCrowd ? Math.random() * CROWD_SPREAD_MS : backoff(1);
+    const factor = this.#inCrowd ? CROWD_FACTOR : 1;
+    return earlier ? upToTwice(OVERLOAD_MS * factor * earlier) : backoff(1);
   }
 
   /**
@@ -109,11 +117,11 @@ export class Search {
    * @param {boolean} isFull whether one of them must then be given up for the next
    */
   hedgeWait(waiting, urgent, isFull) {
-    const { from, how, silences } = this.#loss;
+    const { from, how, earlier } = this.#loss;
     // A lone address may be a balancer's, with a frozen gateway behind it.
     const isAlive = how === "closed" && (this.#refusals > 0 || this.#addresses.length > 1);
     if (!urgent && isAlive && waiting.includes(from)) return RETURN_MS * (1 + Math.random() / 2);
-    const mayBeFrozen = urgent || !from || (how === "silent" && silences === 0);
+    const mayBeFrozen = urgent || !from || (how === "silent" && earlier === 0);
     const factor = this.#inCrowd && !urgent ? CROWD_FACTOR : 1;
     if (mayBeFrozen && !isFull) return upToTwice(HEAD_START_MS * factor);
     const first = mayBeFrozen ? QUEUE_MS : QUEUE_MS * factor * Math.max(1, waiting.length);

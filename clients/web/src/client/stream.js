@@ -285,7 +285,7 @@ export class Stream {
   #check() {
     this.#waitingBids.review();
     this.#waitingReads.review();
-    const silent = this.#liveness.isSilent(this.#watches.any);
+    const silent = this.#liveness.isSilent(this.#watches.any, () => this.urgent);
     const { searching } = this.#dialler;
     if (silent && (this.connected || !searching)) return this.#lookElsewhere();
     if (searching) return this.#dialler.hurry();
@@ -299,6 +299,7 @@ export class Stream {
   #haste() {
     if (this.urgent) return "stake";
     if (this.#watches.outage?.look === false) return "none";
+    if (!this.#watches.outOfTouch) return "busy";
     const ending = this.#watches.someStale((lot) => this.#endsWithin(lot, ENDING_MS));
     return this.#token !== null && ending ? "ending" : "usual";
   }

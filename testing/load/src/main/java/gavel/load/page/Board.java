@@ -118,6 +118,10 @@ final class Board {
     return hasBidOn(lot) && judgeLead(lot, lot);
   }
 
+  boolean isAhead(MovedClock clock) {
+    return clock.lot() > CURRENT && clock.lot() <= LAST && versions[clock.lot()] < clock.from();
+  }
+
   /** Returns the state that it stands for, or null if the page keeps only that lot's version. */
   @Nullable Message takeClock(MovedClock clock, Message message) {
     int lot = clock.lot();

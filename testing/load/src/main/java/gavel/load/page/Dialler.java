@@ -14,10 +14,11 @@ final class Dialler {
   private static final int MOST_DIALS = 3;
   private static final long MOVE_MICROS = 2_000_000;
   private static final long HOPELESS_MICROS = 40_000_000;
-  private static final long SILENCES_MICROS = 60_000_000;
+  private static final long LOSSES_MICROS = 60_000_000;
   private static final long FIRST_SCOUT_MICROS = 4_000_000;
   private static final int SCOUT_DOUBLINGS = 2;
   private static final long UNASKED_SCOUT_MICROS = 120_000_000;
+  private static final long BUSY_SCOUT_MICROS = 40_000_000;
   private static final long GRACE_MICROS = 1_000_000;
 
   /** How soon a page needs a lot that is out of touch. */
@@ -25,6 +26,7 @@ final class Dialler {
     STAKE,
     ENDING,
     USUAL,
+    BUSY,
     NONE
   }
 
@@ -42,8 +44,8 @@ final class Dialler {
   /** Oldest first. */
   private final List<Dial> opening = new ArrayList<>(1);
 
-  /** When the stream lately fell silent. */
-  private final List<Long> silences = new ArrayList<>(0);
+  /** When searches lately ended. */
+  private final List<Long> losses = new ArrayList<>(0);
 
   private @Nullable Dial inUse;
   private int last = Search.NONE;
@@ -107,13 +109,10 @@ final class Dialler {
       return;
     }
     Search unanswered = search;
-    silences.removeIf(at -> now() - at >= SILENCES_MICROS);
+    losses.removeIf(at -> now() - at >= LOSSES_MICROS);
     Search next =
-        unanswered == null ? new Search(network, browser, last, how, silences.size()) : unanswered;
+        unanswered == null ? new Search(network, browser, last, how, losses.size()) : unanswered;
     search = next;
-    if (how == Loss.SILENT) {
-      silences.add(now());
-    }
     dialAfter(next, unanswered == null ? next::firstWait : urgent -> next.refused(last, urgent));
   }
 
@@ -185,7 +184,13 @@ final class Dialler {
 
   /** A server has answered a ping, so the next search starts with short waits. */
   void succeeded() {
-    search = searching ? search : null;
+    if (searching) {
+      return;
+    }
+    if (search != null && search.followsLoss()) {
+      losses.add(now());
+    }
+    search = null;
   }
 
   /** Reads whatever has arrived on the stream. */
@@ -218,6 +223,9 @@ final class Dialler {
   private long scoutCeiling(Haste haste) {
     if (haste == Haste.NONE) {
       return UNASKED_SCOUT_MICROS;
+    }
+    if (haste == Haste.BUSY) {
+      return BUSY_SCOUT_MICROS;
     }
     long ceiling = FIRST_SCOUT_MICROS << Math.min(scouts, SCOUT_DOUBLINGS);
     return haste != Haste.USUAL && scouts == 0 ? ceiling / 2 : ceiling;

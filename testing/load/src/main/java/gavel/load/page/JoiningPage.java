@@ -26,6 +26,7 @@ final class JoiningPage extends Page {
   private static final long QUIET_MICROS = 2_500_000;
   private static final long REST_MICROS = 60_000_000;
   private static final long FIRST_WORD_MICROS = 8_000_000;
+  private static final long PATIENT_FIRST_WORD_MICROS = 20_000_000;
   private static final long LAG_MICROS = 2_000_000;
   private static final long HOT_MICROS = 1_000_000;
   private static final long SKEW_MICROS = 300_000;
@@ -41,6 +42,7 @@ final class JoiningPage extends Page {
   private final Map<Integer, Account.Callback> reads = HashMap.newHashMap(1);
   private int lastRead;
   private long openedAt;
+  private boolean wasScouted;
   private long delay;
   private long clockError = NEVER / 2;
 
@@ -51,6 +53,7 @@ final class JoiningPage extends Page {
   @Override
   void greet(boolean scouted) {
     openedAt = heardAt;
+    wasScouted = scouted;
     delay = 0;
     board.forgetStandings();
     if (scouted) {
@@ -116,7 +119,7 @@ final class JoiningPage extends Page {
   @Override
   boolean isSilent(long now) {
     if (heardAt == openedAt && !answering) {
-      return now - heardAt >= FIRST_WORD_MICROS;
+      return now - heardAt >= (isUrgent() ? FIRST_WORD_MICROS : PATIENT_FIRST_WORD_MICROS);
     }
     return pinged
         && now - heardAt >= SILENCE_MICROS
@@ -219,6 +222,10 @@ final class JoiningPage extends Page {
   }
 
   private void takeClock(MovedClock clock, Message message) {
+    if (wasScouted && !hasAnswered && board.isAhead(clock)) {
+      // It moves a state that only the scout saw, and the join's answer is still to come.
+      return;
+    }
     Message state = board.takeClock(clock, message);
     if (state != null) {
       super.receive(state);

@@ -109,7 +109,7 @@ public abstract sealed class Page implements Client permits JoiningPage {
   boolean answering;
 
   /** Whether the stream in use has ever answered, and whether any has. */
-  private boolean hasAnswered;
+  boolean hasAnswered;
 
   private boolean hasConnected;
 
@@ -492,6 +492,9 @@ public abstract sealed class Page implements Client permits JoiningPage {
     }
     if (outOfTouch >= 0 && !toldToLook) {
       return Dialler.Haste.NONE;
+    }
+    if (outOfTouch < 0 && (stale & ~refused & (toldStale | ~unanswered)) == 0) {
+      return Dialler.Haste.BUSY;
     }
     boolean ending = endsWithin(outOfTouch < 0 ? stale : watched, ENDING_MICROS);
     return ending && !account.isGuest() ? Dialler.Haste.ENDING : Dialler.Haste.USUAL;

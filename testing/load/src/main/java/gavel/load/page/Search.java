@@ -15,6 +15,7 @@ final class Search {
   private static final long CROWD_SPREAD = 1_500_000;
   private static final long HEAD_START = 500_000;
   private static final long QUEUE = 2_000_000;
+  private static final long OVERLOAD = 1_000_000;
   private static final int CROWD_FACTOR = 3;
   private static final long RETURN = 15_000_000;
   private static final long[] REFUSED = {1_500_000, 200_000, 700_000, 700_000, 3_000_000};
@@ -36,7 +37,7 @@ final class Search {
   private final List<Integer> broadcasters;
   private final int from;
   private final Loss how;
-  private final int silences;
+  private final int earlier;
   private final boolean inCrowd;
   private final List<Integer> failed = new ArrayList<>();
   private int dials;
@@ -46,11 +47,11 @@ final class Search {
   private int turn;
   private long gatewayAt;
 
-  Search(Network network, Browser browser, int from, Loss how, int silences) {
+  Search(Network network, Browser browser, int from, Loss how, int earlier) {
     this.network = network;
     this.from = from;
     this.how = how;
-    this.silences = silences;
+    this.earlier = earlier;
     addresses = browser.streamServers();
     broadcasters = browser.broadcasters();
     inCrowd = broadcasters.contains(from);
@@ -63,14 +64,18 @@ final class Search {
     turn = addresses.indexOf(server);
   }
 
+  boolean followsLoss() {
+    return from != NONE;
+  }
+
   long firstWait(boolean urgent) {
     if (urgent) {
       return backoff(1);
     }
-    if (how == Loss.SILENT) {
-      return upTo(Math.min(RETURN, FIRST_BACKOFF << (3 * Math.min(silences, 3))));
+    if (how != Loss.SILENT) {
+      return inCrowd ? upTo(CROWD_SPREAD) : backoff(1);
     }
-    return inCrowd ? upTo(CROWD_SPREAD) : backoff(1);
+    return earlier > 0 ? upToTwice(OVERLOAD * (inCrowd ? CROWD_FACTOR : 1) * earlier) : backoff(1);
   }
 
   /** Where to dial now, or {@link #NONE}. */
@@ -109,7 +114,7 @@ final class Search {
     if (!urgent && isAlive && waiting.contains(from)) {
       return RETURN + upTo(RETURN / 2);
     }
-    boolean mayBeFrozen = urgent || from == NONE || (how == Loss.SILENT && silences == 0);
+    boolean mayBeFrozen = urgent || from == NONE || (how == Loss.SILENT && earlier == 0);
     int factor = inCrowd && !urgent ? CROWD_FACTOR : 1;
     if (mayBeFrozen && !isFull) {
       return upToTwice(HEAD_START * factor);
