@@ -6,8 +6,9 @@ import java.util.ArrayDeque;
 import java.util.Queue;
 
 /**
- * Writes what goes ahead of the sweep. Answers all go at once. Late beats and first states can be a
- * whole crowd's, so they get a slice in each turn, and no answer or heartbeat waits for more.
+ * Writes what goes ahead of the sweep. Answers all go at once. Late beats, warnings and first
+ * states can be a whole crowd's, so they get a slice in each turn, and no answer or heartbeat waits
+ * for more.
  */
 final class Express {
   /** Late beats get as long as they waited for their turn, up to this, and first states half. */
@@ -20,7 +21,7 @@ final class Express {
   private final FanoutMetrics metrics;
   private final Runnable onStart;
   private final Queue<Recipient> first = new ArrayDeque<>();
-  private final Queue<Recipient> beats = new ArrayDeque<>();
+  private final Queue<Recipient> brief = new ArrayDeque<>();
   private final Queue<Recipient> soon = new ArrayDeque<>();
   private final Runnable writeFirst = this::writeFirst;
   private final Runnable writeSlice = this::writeSlice;
@@ -47,10 +48,10 @@ final class Express {
     }
   }
 
-  void addBeat(Recipient recipient) {
-    if (!recipient.queuedForBeat) {
-      recipient.queuedForBeat = true;
-      beats.add(recipient);
+  void addBrief(Recipient recipient) {
+    if (!recipient.queuedBriefly) {
+      recipient.queuedBriefly = true;
+      brief.add(recipient);
       planSlice();
     }
   }
@@ -71,7 +72,7 @@ final class Express {
   }
 
   private void planSlice() {
-    if (!slicePlanned && !(beats.isEmpty() && soon.isEmpty())) {
+    if (!slicePlanned && !(brief.isEmpty() && soon.isEmpty())) {
       slicePlanned = true;
       slicePlannedAt = loop.nanos();
       loop.schedule(0, afterInput);
@@ -101,9 +102,9 @@ final class Express {
     long start = loop.nanos();
     long slice = Math.clamp(start - slicePlannedAt, SHORTEST_SLICE_NANOS, LONGEST_SLICE_NANOS);
     int writes = 0;
-    while (!beats.isEmpty() && loop.nanos() - start < slice) {
-      Recipient recipient = beats.remove();
-      recipient.queuedForBeat = false;
+    while (!brief.isEmpty() && loop.nanos() - start < slice) {
+      Recipient recipient = brief.remove();
+      recipient.queuedBriefly = false;
       writes += recipient.writeBriefly() ? 1 : 0;
     }
     start = loop.nanos();

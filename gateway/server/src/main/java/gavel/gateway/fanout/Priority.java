@@ -4,8 +4,8 @@ package gavel.gateway.fanout;
 public enum Priority {
   /** As soon as the input in hand has been read. */
   FIRST,
-  /** Next, a slice in each turn, with only the most urgent news. */
-  BEAT,
+  /** For a crowd's beats and warnings: a slice in each turn, with only the most urgent news. */
+  BRIEF,
   /** After those, in the same slices. */
   SOON,
   /** After those that fell behind earlier. */

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  */
 abstract class Recipient {
   boolean queuedFirst;
-  boolean queuedForBeat;
+  boolean queuedBriefly;
   boolean queuedSoon;
   boolean queuedInOrder;
   boolean queuedBesideCrowds;

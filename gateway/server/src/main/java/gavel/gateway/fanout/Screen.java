@@ -228,7 +228,7 @@ public final class Screen extends Recipient {
 
   void hurryBeat() {
     if (quietRounds >= Beats.QUIET_ROUNDS) {
-      plan(Priority.BEAT);
+      plan(Priority.BRIEF);
     }
   }
 
@@ -294,7 +294,8 @@ public final class Screen extends Recipient {
   @Override
   boolean writeBriefly() {
     // The sweep may have come by meanwhile.
-    return quietRounds >= Beats.QUIET_ROUNDS && write(BYTES_A_BRIEF_WRITE);
+    boolean isOwed = quietRounds >= Beats.QUIET_ROUNDS || outlet.heldBytes() > 0;
+    return isOwed && write(BYTES_A_BRIEF_WRITE);
   }
 
   private boolean write(int room) {

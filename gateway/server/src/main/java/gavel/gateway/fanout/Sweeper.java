@@ -79,8 +79,8 @@ final class Sweeper {
   void add(Recipient recipient, Priority priority) {
     if (priority == Priority.FIRST) {
       express.addFirst(recipient);
-    } else if (priority == Priority.BEAT) {
-      express.addBeat(recipient);
+    } else if (priority == Priority.BRIEF) {
+      express.addBrief(recipient);
     } else if (priority == Priority.SOON) {
       express.addSoon(recipient);
     } else if (queue.add(recipient, priority)) {

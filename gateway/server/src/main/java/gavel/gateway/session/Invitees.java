@@ -82,13 +82,13 @@ final class Invitees {
     invitations.onChange(this::tell);
   }
 
-  /** Only a withdrawal is urgent. */
+  /** Only a withdrawal is urgent, and even that must not hold up the lane's heartbeats. */
   private void tell(String sale) {
     Audience audience = bySale.get(sale);
     if (audience != null) {
       boolean isOpen = invitations.isOpen(sale);
       byte[] message = Messages.bidding(sale, isOpen);
-      Priority priority = isOpen ? Priority.IN_ORDER : Priority.FIRST;
+      Priority priority = isOpen ? Priority.IN_ORDER : Priority.BRIEF;
       List.copyOf(audience.screens).forEach(screen -> screen.send(message, priority));
     }
   }

@@ -54,6 +54,19 @@ class ExpressTest {
     assertThat(longestTurn).isLessThan(30 * MILLISECOND);
   }
 
+  @Test
+  void soDoesAWarningToAll() {
+    List<Page> pages = IntStream.range(0, 5_000).mapToObj(_ -> new Page()).toList();
+    lane.run(5_000, () -> {});
+    turnedAt = lane.nanos();
+    turn();
+    long warnedAt = lane.millis();
+    pages.forEach(page -> page.screen.send(Frames.ping(), Priority.BRIEF));
+    lane.run(200, () -> {});
+    assertThat(longestTurn).isLessThan(30 * MILLISECOND);
+    assertThat(pages).allMatch(page -> page.heardAt >= warnedAt);
+  }
+
   private void readForLong() {
     lane.spend(40 * MILLISECOND);
     lane.schedule(0, () -> lane.execute(this::readForLong));

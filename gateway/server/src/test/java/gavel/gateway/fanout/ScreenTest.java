@@ -184,7 +184,7 @@ class ScreenTest implements Pressure {
     Screen screen = screen();
     screen.join("s");
     screen.watches.watchOnce("s", "1", 0);
-    while (!screen.queuedForBeat && loop.millis() < 10_000) {
+    while (!screen.queuedBriefly && loop.millis() < 10_000) {
       nanos += 120 * MILLISECOND;
       List<Runnable> due = List.copyOf(ticks);
       ticks.clear();
