@@ -449,10 +449,10 @@ public final class Screen extends Recipient {
   int showJoined(Feed feed, LotView view, int shape, long held, long behind) {
     Renderings state = feed.renderings;
     if (takesClocks && feed.clockRun.covers(behind)) {
-      lane.movedClocks.add(feed.clockRun.versionBefore(behind), view, lane.buffer);
+      lane.movedClocks.add(feed.clockRun.versionBefore(behind), view);
       return shape;
     } else if (takesClocks && ClockRun.includes(view, held)) {
-      lane.movedClocks.add(held, view, lane.buffer);
+      lane.movedClocks.add(held, view);
       return shape;
     } else if (shape == state.shape(view)) {
       append(state.update(view));
