@@ -44,6 +44,7 @@ public final class Fanout {
   final Sweeper sweeper;
   final Suspends suspends;
   final Pongs pongs;
+  final FarClocks farClocks;
   final Feeds feeds = new Feeds(this);
   final Seats seats = new Seats();
   final Beats beats = new Beats();
@@ -78,6 +79,7 @@ public final class Fanout {
     sweeper = new Sweeper(loop, input, balance, buffer, metrics);
     suspends = new Suspends(loop, upstream::serverTimeHeardAt);
     pongs = new Pongs(upstream, suspends);
+    farClocks = new FarClocks(this, input);
     loop.every(TICK_MILLIS, this::tick);
     loop.steadily(TICK_MILLIS, beats::tick);
   }
@@ -141,5 +143,6 @@ public final class Fanout {
   private void tick() {
     suspends.look();
     feeds.dropUnused();
+    farClocks.tick();
   }
 }

@@ -236,7 +236,8 @@ public final class Feed implements Watcher {
     if (ended || (view != null && !isNewer(next, view))) {
       return;
     }
-    clockRun.note(followsLot ? view : null, next);
+    LotView last = view;
+    clockRun.note(followsLot ? last : null, next);
     view = next;
     leaderHash = next.getLeader().hashCode();
     isPlain =
@@ -258,7 +259,13 @@ public final class Feed implements Watcher {
       onlookers.wake(isClosed(next) ? Priority.FIRST : Priority.BESIDE_CROWDS);
     } else if (isClosed(next)) {
       afterReceipts(afterClose);
-    } else if (!resting) {
+    } else if (last == null || !clockRun.covers(1) || !lane.farClocks.putOff(this, last, next)) {
+      wakeCrowd();
+    }
+  }
+
+  void wakeCrowd() {
+    if (!resting) {
       resting = true;
       afterReceipts(afterRest);
     }

@@ -137,6 +137,7 @@ class MovedClocksTest {
 
   @Test
   void aMessageNamesTheVersionsThatItsPageHolds() {
+    lane.crowdArrives = () -> false;
     List<Page> pages = join(40, true);
     Page slow = pages.getLast();
     slow.socket.unsentBytes = 1;
@@ -165,6 +166,42 @@ class MovedClocksTest {
     assertThat(pages)
         .allSatisfy(
             page -> assertThat(page.told).singleElement().asString().contains("another", "paused"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void farEndsThatMoveLaterAreToldOnceWhenACrowdIsInOrAfterAWhile(boolean getsIn) {
+    lane.crowdArrives = () -> true;
+    List<Page> pages = join(40, true);
+    for (long later : List.of(1, 2, 3)) {
+      change(1, lot -> lot.setEndsAt(ENDS_AT + later));
+      lane.run(3_000, () -> {});
+    }
+    assertThat(pages).allMatch(page -> page.told.isEmpty());
+    lane.crowdArrives = () -> !getsIn;
+    lane.run(getsIn ? 100 : 1_100, () -> {});
+    assertThat(pages)
+        .allSatisfy(
+            page -> assertThat(page.told).containsExactly(clocks(1, 1, 4, ENDS_AT + 3, "")));
+  }
+
+  @Test
+  void noOtherChangeWaitsForACrowd() {
+    lane.crowdArrives = () -> true;
+    Page page = join(40, true).getFirst();
+    long near = lane.serverTime() + FarClocks.FAR_MILLIS;
+    List<UnaryOperator<LotView.Builder>> changes =
+        List.of(
+            lot -> lot.setEndsAt(ENDS_AT + 1).setTitle("another"),
+            lot -> lot.setEndsAt(ENDS_AT + 2).setPausedAt(7),
+            lot -> lot.setEndsAt(ENDS_AT + 3).clearPausedAt(),
+            lot -> lot.setEndsAt(near),
+            lot -> lot.setEndsAt(ENDS_AT));
+    for (int n = 0; n < changes.size(); n++) {
+      change(1, changes.get(n));
+      lane.run(100, () -> {});
+      assertThat(page.told).hasSize(n + 1);
+    }
   }
 
   private static String clocks(int lot, long from, long version, long end, String more) {

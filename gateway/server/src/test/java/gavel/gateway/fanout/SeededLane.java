@@ -18,6 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Random;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /** A lane's loop, and the owner of the lots that it watches, on a simulated clock. */
@@ -34,6 +35,8 @@ final class SeededLane implements Loop, Upstream, Pressure {
 
   /** Each lot's newest version. Its price is a hundred times that. */
   final long[] versions = new long[LOTS];
+
+  BooleanSupplier crowdArrives = () -> millis() % 3_000 < 1_000;
 
   private final PriorityQueue<Task> tasks =
       new PriorityQueue<>(Comparator.comparingLong(Task::at).thenComparingLong(Task::serial));
@@ -188,6 +191,6 @@ final class SeededLane implements Loop, Upstream, Pressure {
 
   @Override
   public boolean isCrowdArriving() {
-    return millis() % 3_000 < 1_000;
+    return crowdArrives.getAsBoolean();
   }
 }
