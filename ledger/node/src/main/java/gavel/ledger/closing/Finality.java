@@ -160,8 +160,13 @@ public final class Finality implements Leases.Host {
 
   /** Whether a timed end is so near that a new watermark should be reviewed now. */
   public boolean isUrgent() {
-    return (isAnEndDue() || loop.millis() >= reviewedAt + EARLY_REVIEW_MILLIS)
-        && awaitedEnd() != NEVER;
+    return (isAnEndDue() || loop.millis() >= reviewedAt + EARLY_REVIEW_MILLIS) && awaitsAnEnd();
+  }
+
+  private boolean awaitsAnEnd() {
+    return hasTimedLots()
+        && auction.nextDeadline() <= clock.now() + Deadlines.SLACK
+        && !auction.isAnyDueBy(through);
   }
 
   private boolean isAnEndDue() {
@@ -170,14 +175,12 @@ public final class Finality implements Leases.Host {
 
   /** An end that waits for its own sale's bids must not hide the next, in another sale. */
   private long awaitedEnd() {
-    long near = clock.now() + Deadlines.SLACK;
-    long first = auction.nextDeadline();
-    if (!hasTimedLots() || first > near || auction.isAnyDueBy(through)) {
+    if (!awaitsAnEnd()) {
       return NEVER;
     }
     long vouched = earliestTime(leases.sharedWatermark());
     long next = auction.nextDeadlineAfter(vouched);
-    return next <= near ? next : vouched;
+    return next <= clock.now() + Deadlines.SLACK ? next : vouched;
   }
 
   /** Whether a lot ends within seconds, or a hammer has just been waiting. */
