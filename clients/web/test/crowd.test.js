@@ -32,7 +32,7 @@ for (const jitter of [0, 0.999]) {
     const { pass, dialled, waiting, refuse } = inCrowd(t, jitter);
     refuse();
     refuse();
-    assert.ok(Date.now() >= 1500, "its port has had time to open");
+    assert.ok(Date.now() >= 2000, "its port has had time to open");
     pass(14_900);
     assert.deepEqual(dialled(), ["b2", "b1"]);
     pass(8000);
@@ -50,10 +50,10 @@ for (const jitter of [0, 0.999]) {
   });
 }
 
-test("a watcher has tried four other broadcasters within 6 s", (t) => {
+test("a watcher has tried four other broadcasters within 7 s", (t) => {
   const { dialled, refuse } = inCrowd(t);
   while (new Set(dialled()).size < 5) refuse();
-  assert.ok(Date.now() < 6000);
+  assert.ok(Date.now() < 7000);
 });
 
 test("a watcher's dial that may be in a survivor's queue is not raced", (t) => {

@@ -14,8 +14,8 @@ const OVERLOAD_MS = 1000;
 const CROWD_FACTOR = 3;
 /** A restarted server lets its pages back in within about this long, unless it is a slow one. */
 const RETURN_MS = 15_000;
-/** After each refusal in a crowd. The first five dials get nearly all past a dead zone in 6 s. */
-const REFUSED_MS = [1500, 200, 700, 700, 3000];
+/** After each refusal in a crowd. The first five dials get nearly all past a dead zone in 7 s. */
+const REFUSED_MS = [2000, 200, 700, 700, 3000];
 /** For each broadcaster that is listed, a watcher waits so long before each dial to a gateway. */
 const LAST_RESORT_MS = 10_000;
 /** After a dead server, one of so many is next. Those at the end of a list are a last resort. */

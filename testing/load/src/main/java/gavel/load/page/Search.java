@@ -18,7 +18,7 @@ final class Search {
   private static final long OVERLOAD = 1_000_000;
   private static final int CROWD_FACTOR = 3;
   private static final long RETURN = 15_000_000;
-  private static final long[] REFUSED = {1_500_000, 200_000, 700_000, 700_000, 3_000_000};
+  private static final long[] REFUSED = {2_000_000, 200_000, 700_000, 700_000, 3_000_000};
   private static final long LAST_RESORT = 10_000_000;
   private static final int NEAR = 4;
   private static final long FIRST_BACKOFF = 200_000;
