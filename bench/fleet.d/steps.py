@@ -84,6 +84,8 @@ def parse_step(text: str, tool: Path) -> argparse.Namespace:
     each[storm].add_argument("--seconds", type=float, default=3)
     each[storm].add_argument("--kill", type=lambda hosts: hosts.split(","), default=[])
     each[storm].add_argument("--fault", choices=FAULTS)
+    each[storm].add_argument("--then", choices=FAULTS)
+    each[storm].add_argument("--then-after", type=float, default=15)
     each[storm].add_argument("--silently", action="store_true")
     each[storm].add_argument("--profile", type=lambda hosts: hosts.split(","), default=[])
     each[storm].add_argument("--profile-after", type=float, default=0)

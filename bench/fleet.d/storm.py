@@ -126,8 +126,12 @@ def storm(machine: Machine, barrier: Barrier, args: argparse.Namespace) -> dict[
             profiled = start - offset + args.profile_after
             background.submit(counters.profile, machine, profiled, args.seconds)
         peak = start - offset + args.seconds / 2
+        struck = [
+            background.submit(faults.strike, machine, fault, hot_sale, peak + after)
+            for fault, after in ((args.fault, 0), (args.then, args.then_after))
+            if fault
+        ]
         if args.fault:
-            struck = background.submit(faults.strike, machine, args.fault, hot_sale, peak)
             recorded = background.submit(aftermath.record, machine, peak)
         if host in args.sick:
             background.submit(SICKNESSES[args.sick[host]], machine, cured)
@@ -147,8 +151,8 @@ def storm(machine: Machine, barrier: Barrier, args: argparse.Namespace) -> dict[
         machine.kill()
         machine.start()
         machine.await_ready()
-    if args.fault:
-        struck.result()
+    for strike in struck:
+        strike.result()
         machine.await_ready()
     barrier.meet()
     figures = counted.result() | {"clock_offset_ms": 1000 * offset, "processor_speed": speed}
