@@ -340,12 +340,22 @@ export const KEYS = {
   },
 
   async "a console whose token has expired says so, and shows no old reserve or pause"(world) {
-    const { clerk, api } = await atTheRostrum(world, "expired-console", 900);
+    const { clerk, api, type, entry } = await atTheRostrum(world, "expired-console", 900);
     await world.cluster.staff.write("POST", `${api}/pause`);
     await sees(clerk, ".note", "The sale is paused");
     await clerk.route(/v1\/sales\/expired-console\/(?!stream)/, (route) => route.fulfill(EXPIRED));
     await sees(clerk, "[role=alert]", "Your sign-in has expired");
     assert.doesNotMatch(await clerk.innerText("body"), /Reserve £|is paused|Hammer/);
+
+    /** @type {string[]} */
+    const commands = [];
+    clerk.on("request", (request) => request.method() === "POST" && commands.push(request.url()));
+    await advance(clerk, START_MS);
+    await type("h");
+    await advance(clerk, 500);
+    await sees(clerk, "[role=alert]", "Your sign-in has expired");
+    assert.equal((await entry(1)).status, "open");
+    assert.deepEqual(commands, []);
   },
 
   async "a console whose reads go unanswered says that it may be out of date"(world) {

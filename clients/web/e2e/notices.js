@@ -116,7 +116,7 @@ export const NOTICES = {
     await sees(page, ".toasts", "Lot 120: It is on your watch list, and closes soon");
   },
 
-  async "a search works when it is the first to find that the sign-in has ended"(world) {
+  async "a search that finds the sign-in ended is cleared, and works when typed again"(world) {
     const sale = await liveSale(world, "search-lapsed");
     const page = await sale.open("a");
     const json = { code: "token_expired", detail: "the token has expired" };
@@ -128,6 +128,9 @@ export const NOTICES = {
     );
     await page.getByLabel("Search lots").fill("3");
     await sees(page, ".obstacle", "Your sign-in has expired");
+    // The page has been loaded again as nobody's, and no half of the search may be left.
+    await sees(page, ".lots ul", /^1Lot 1:.*Lot 2:.*Lot 3:/s);
+    assert.equal(await page.getByLabel("Search lots").inputValue(), "");
     await page.getByLabel("Search lots").fill("3");
     await sees(page, ".lots ul", /^3Lot 3:[^:]*$/);
   },

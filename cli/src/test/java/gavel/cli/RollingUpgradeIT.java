@@ -11,6 +11,10 @@ import gavel.client.Bid;
 import gavel.client.GavelClient;
 import gavel.ports.Release;
 import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -43,6 +47,7 @@ class RollingUpgradeIT {
   private final AtomicLong highest = new AtomicLong(STEP);
   private final List<Bidder> bidders = new ArrayList<>();
   private volatile boolean bidding = true;
+  private boolean upgraded;
 
   @TempDir Path dir;
   private Path previous;
@@ -139,18 +144,43 @@ class RollingUpgradeIT {
     for (String node : List.of("gateway-1", "ledger-1", "ledger-2", "ledger-3", "accounts")) {
       upgrade(node);
       assertThat(bidPastANotice("after-" + node)).as("after %s", node).isEqualTo("accepted");
+      assertThat(revocationOfEveryone()).as("after %s", node).contains("upgrading");
     }
     // These take twice as long as the ledgers wait for gateways to link.
     awaitReceipts(60);
     await(survey -> survey.notUpgraded().equals(List.of("gateway-2")));
     await(survey -> survey.healthy() && survey.format() == Release.PREVIOUS_FORMAT);
     assertThat(bidPastANotice("before-the-last")).isEqualTo("accepted");
+    assertThat(revocationOfEveryone()).contains("upgrading");
 
     upgrade("gateway-2");
     await(survey -> survey.format() == Release.FORMAT && survey.notUpgraded().isEmpty());
     assertThat(bidPastANotice("upgraded")).isEqualTo("lot_changed");
+    upgraded = true;
+    assertThat(revocationOfEveryone()).contains("\"everyone\":true");
     aCloseIsArchivedAndSettled("last");
     awaitReceipts(5);
+  }
+
+  /**
+   * A revocation in another house that forgets its bidders, which only the new format can hold,
+   * through the gateway that goes first. Gives the first answer that is not a passing failure.
+   */
+  private String revocationOfEveryone() throws Exception {
+    String admin = gavel("token", "ann", "--role=admin", "--house=other", "--dir", dir).succeeded();
+    HttpRequest revocation =
+        HttpRequest.newBuilder(URI.create(cluster.gateways().getFirst() + "/v1/revocations"))
+            .header("Authorization", "Bearer " + admin.strip())
+            .header("Idempotency-Key", "everyone")
+            .POST(BodyPublishers.ofString("{\"everyone\":true,\"forget_bidders\":true}"))
+            .build();
+    try (HttpClient http = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
+      return PatientApi.first(
+              () -> http.sendAsync(revocation, BodyHandlers.ofString()).join(),
+              answer ->
+                  answer.statusCode() != 503 || (!upgraded && answer.body().contains("upgrading")))
+          .body();
+    }
   }
 
   /**

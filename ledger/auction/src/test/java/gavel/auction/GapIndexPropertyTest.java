@@ -24,7 +24,8 @@ import net.jqwik.api.ShrinkingMode;
 /**
  * Sales that seek their gaps show the same lots as in format 5, where each reads the shard's whole
  * list. So do those of a shard that is upgraded to format 6 on the way. From format 7 gaps join
- * into outages, so there the standard is a shard whose every sale is read after every entry.
+ * into outages, so there the standard is a shard whose every sale is read after every entry, from
+ * its start or through an upgrade.
  */
 class GapIndexPropertyTest {
   private static final int SALES = 12;
@@ -83,12 +84,15 @@ class GapIndexPropertyTest {
     private final Saleroom upgraded = Saleroom.inFormat(5);
     private final Saleroom forgetful = new Saleroom(new MemoryStore(), new Cache(0)).upgrade();
     private final Saleroom eager = new Saleroom();
+    private final Saleroom eagerUpgraded = Saleroom.inFormat(5);
+    private final Saleroom lazyUpgraded = Saleroom.inFormat(5);
     private final List<Pair> pairs =
         List.of(
             new Pair(old, Saleroom.inFormat(6)),
             new Pair(old, upgraded),
             new Pair(eager, new Saleroom()),
-            new Pair(eager, forgetful));
+            new Pair(eager, forgetful),
+            new Pair(eagerUpgraded, lazyUpgraded));
     private int epoch;
 
     Evening(Random random) {
@@ -104,6 +108,9 @@ class GapIndexPropertyTest {
       for (int step = 0; step < STEPS; step++) {
         if (step == upgradeAt) {
           upgraded.machine.apply(1, old.now, List.of(OwnerCommands.upgrade(6)));
+          for (Saleroom room : List.of(eagerUpgraded, lazyUpgraded)) {
+            room.machine.apply(1, old.now, List.of(OwnerCommands.upgrade()));
+          }
         }
         old.now += random.nextInt(20) * 100L;
         step();
@@ -153,9 +160,11 @@ class GapIndexPropertyTest {
 
     private void apply(List<ByteString> entry) {
       old.machine.apply(1, old.now, entry);
-      eager.machine.apply(1, old.now, entry);
-      for (int sale = 0; sale < SALES; sale++) {
-        eager.machine.view("s" + sale, "1");
+      for (Saleroom room : List.of(eager, eagerUpgraded)) {
+        room.machine.apply(1, old.now, entry);
+        for (int sale = 0; sale < SALES; sale++) {
+          room.machine.view("s" + sale, "1");
+        }
       }
       for (Pair pair : pairs) {
         pair.other.machine.apply(1, old.now, entry);

@@ -27,16 +27,15 @@ final class Acceptances {
   private static final Lot LOT = new Lot("conditions", "1");
   private static final int FIRST_PADDLE = 5000;
 
+  /** The bids name no edition, and a gateway's date may be this early over the longest link. */
+  private static final long DATING_MILLIS = 500;
+
   private final World world;
   private final Clients clients;
   private final LotSpec.Builder lot =
       LotSpec.newBuilder().setLot(LOT.id()).setTitle("Jug").setOpening(Staff.INCREMENT);
   private boolean busy = true;
   private boolean hasBid;
-
-  /** Whether the notice has changed since a bid was last judged under it. */
-  private boolean isAmended;
-
   private int version;
   private int accepted;
   private long maximum;
@@ -102,11 +101,7 @@ final class Acceptances {
             // A vouch pauses every sale.
             var resume = Command.newBuilder().setResume(Resume.getDefaultInstance());
             clients.staff(LOT.sale(), resume, _ -> bid());
-          } else if (code.equals("lot_changed") && isAmended) {
-            // It names no edition, and a gateway may date it a little before the new notice.
-            bid();
           } else {
-            isAmended = false;
             hasBid |= code.isEmpty();
             finish(code.equals(accepted == version ? "" : "conditions_not_accepted"), answer);
           }
@@ -116,7 +111,6 @@ final class Acceptances {
   /** As an edit or an upload does. Only a fresh index can find the lot by its new estimate. */
   private void amend() {
     long estimate = lot.getLowEstimate() + 2 * Staff.INCREMENT;
-    isAmended = true;
     lot.setLowEstimate(estimate).setNotice("Now " + estimate);
     if (lot.getImagesCount() < 3) {
       lot.addImages("1_" + estimate + ".jpg");
@@ -128,7 +122,8 @@ final class Acceptances {
         _ ->
             clients.query(
                 Messages.query(Query.Kind.FILTERED_LOTS, LOT).setFilter(filter),
-                read -> finish(showsTheLot(read.getLots()), read)));
+                read ->
+                    world.after(DATING_MILLIS, () -> finish(showsTheLot(read.getLots()), read))));
   }
 
   private boolean showsTheLot(LotPage page) {

@@ -61,7 +61,7 @@ final class Bidders {
   /** Runs once, when a bid is next answered. */
   Runnable afterNextAnswer = () -> {};
 
-  /** The lots whose bids may fail although no machine's fault should cause an error. */
+  /** The lots whose bids may go unanswered although no machine's fault should cause an error. */
   Predicate<Lot> mayBeUnreadable = _ -> false;
 
   private final World world;
@@ -199,7 +199,7 @@ final class Bidders {
     world.note(() -> bid.command.getKey() + " failed: " + why);
     Check.RECEIPT_KEPT.require(why != Failure.NO_SUCH_SALE, () -> bid.lot.sale() + " is gone");
     Check.NO_ERROR.require(
-        errorsExpected || mayBeUnreadable.test(bid.lot),
+        errorsExpected || (why == Failure.OUTCOME_UNKNOWN && mayBeUnreadable.test(bid.lot)),
         () -> bid.command.getKey() + " got " + why);
     if (why != Failure.OUTCOME_UNKNOWN && why != Failure.NO_LEASE) {
       bid.possiblyRecorded--;

@@ -1,12 +1,14 @@
 package gavel.simulator;
 
 import com.google.protobuf.ByteString;
+import gavel.auction.state.Keys;
 import gavel.directory.Agent;
 import gavel.directory.Shards;
 import gavel.ledger.disk.Database;
 import gavel.ledger.disk.ShardPacks;
 import gavel.ports.CellNames;
 import gavel.ports.PackIds;
+import gavel.protocol.auction.store.SaleState;
 import gavel.protocol.directory.ReplicaStatus;
 import gavel.protocol.wire.Node;
 import gavel.routing.Cell;
@@ -286,6 +288,21 @@ final class Cluster {
                 voter.getProven()
                     && !voter.getLacksPacks()
                     && voter.getApplied() == owner.getApplied());
+  }
+
+  /** Whether some replica has only the sale's own record, and the rest in packs. */
+  boolean isRetired(String sale) {
+    ByteString key = ByteString.copyFrom(Keys.saleState(sale).bytes());
+    for (Machine machine : machines) {
+      for (ReplicaStatus replica : replicasOn(machine)) {
+        List<ByteString> contents = contents(machine, replica.getShard());
+        int at = contents.indexOf(key);
+        if (at >= 0 && Messages.parse(SaleState.parser(), contents.get(at + 1)).getRetired()) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   static List<ByteString> contents(Machine machine, int shard) {

@@ -47,6 +47,10 @@ final class Restrictions {
         });
   }
 
+  boolean has(String sale, String bidder) {
+    return ceilings.containsKey(new Who(sale, bidder));
+  }
+
   /** Holds a lot's history to the ceilings. {@code madeAt} has the time of each bid's key. */
   void check(Lot lot, List<Event> events, Map<String, Long> madeAt) {
     String leader = "";

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Bidders and clerks who leave maximums in sealed books and cancel them. */
@@ -82,7 +83,7 @@ final class SealedBooks {
         answer -> told.add(new Cancellation(lot, command.getKey(), answer.hasCancelled())));
   }
 
-  void check(Map<Lot, List<Event>> histories) {
+  void check(Map<Lot, List<Event>> histories, Restrictions restrictions) {
     for (Cancellation each : told) {
       long recorded =
           Objects.requireNonNull(histories.get(each.lot())).stream()
@@ -92,7 +93,15 @@ final class SealedBooks {
           recorded == (each.done() ? 1 : 0), () -> each + " is recorded " + recorded + " times");
     }
     Map<Lot, List<Event>> left = new HashMap<>();
-    withOwnOpenings(histories).forEach((lot, events) -> left.put(lot, replay(lot, events)));
+    withOwnOpenings(histories)
+        .forEach(
+            (lot, events) -> {
+              Predicate<Event> mayBeCut =
+                  bid ->
+                      restrictions.has(lot.sale(), bid.getBidder())
+                          || mostCommitted(histories, lot.sale(), bid.getBidder()) > Staff.LIMIT;
+              left.put(lot, replay(lot, events, mayBeCut));
+            });
     left.forEach(
         (lot, book) -> {
           List<Event> next = histories.get(new Lot(lot.sale(), lot.id() + "-R"));
@@ -105,6 +114,19 @@ final class SealedBooks {
                     .toList());
           }
         });
+  }
+
+  private static long mostCommitted(Map<Lot, List<Event>> histories, String sale, String bidder) {
+    return histories.entrySet().stream()
+        .filter(lot -> lot.getKey().sale().equals(sale))
+        .mapToLong(
+            lot ->
+                lot.getValue().stream()
+                    .filter(it -> it.getBidder().equals(bidder))
+                    .mapToLong(it -> Math.max(it.getAmount(), it.getPrice()))
+                    .max()
+                    .orElse(0))
+        .sum();
   }
 
   /** An opening that made a new lot played the book there. This gives those events back. */
@@ -139,7 +161,7 @@ final class SealedBooks {
    * Checks a lot's book against its opening, and returns the bids that it still had at its close,
    * in the order of entry.
    */
-  private static List<Event> replay(Lot lot, List<Event> events) {
+  private static List<Event> replay(Lot lot, List<Event> events, Predicate<Event> mayBeCut) {
     SequencedMap<String, Event> book = new LinkedHashMap<>();
     List<Event> played = new ArrayList<>();
     Event last = Event.getDefaultInstance();
@@ -166,16 +188,30 @@ final class SealedBooks {
     }
     List<Event> standing = List.copyOf(book.values());
     requireSame(lot, byBidder(opened ? standing : List.of()), byBidder(played));
-    // Each is played at what its limit leaves of it. One that was dropped shows no such amount.
-    List<String> entered = List.copyOf(book.keySet());
-    List<Event> placed =
-        played.stream().filter(it -> it.getType() == Event.Type.BID_ACCEPTED).toList();
+    requireRanked(lot, played, List.copyOf(book.keySet()), mayBeCut);
+    return opened ? List.of() : standing;
+  }
+
+  /**
+   * Each is played at what its limit leaves of it. One that was dropped shows only its whole
+   * amount, so if a limit may have cut it, it may come later than that ranks, but never sooner.
+   */
+  private static void requireRanked(
+      Lot lot, List<Event> played, List<String> entered, Predicate<Event> mayBeCut) {
     Comparator<Event> rank =
         Comparator.comparingLong(Event::getAmount)
             .reversed()
             .thenComparingInt(it -> entered.indexOf(it.getBidder()));
-    requireSame(lot, placed.stream().sorted(rank).toList(), placed);
-    return opened ? List.of() : standing;
+    Event lowest = null;
+    for (Event bid : played) {
+      if (lowest == null || rank.compare(lowest, bid) < 0) {
+        lowest = bid;
+      } else {
+        Check.SEALED_BOOK.require(
+            bid.getType() == Event.Type.BID_DROPPED && mayBeCut.test(bid),
+            () -> lot + " played " + bid + " out of its place in " + played);
+      }
+    }
   }
 
   private static List<Event> byBidder(List<Event> bids) {

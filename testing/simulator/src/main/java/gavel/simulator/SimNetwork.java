@@ -52,8 +52,9 @@ final class SimNetwork {
   boolean losesPacks;
 
   /**
-   * Whether a link hears a peer that runs only between two of its ticks, as a real link does.
-   * Otherwise a starved process loses its links as well, which is the harsher fault.
+   * Whether a link hears a peer that runs only between two of its ticks, and a dial waits for it,
+   * as real ones do. Otherwise a starved process loses its links as well, which is the harsher
+   * fault.
    */
   boolean hearsBetweenPauses;
 
@@ -195,6 +196,9 @@ final class SimNetwork {
     boolean reachable = passes(from.name, address) && passes(address, from.name);
     if (reachable && (to == null || !to.isAlive())) {
       link.close();
+    } else if (reachable && hearsBetweenPauses && to != null && !to.isRunning()) {
+      // Its kernel takes the connection.
+      to.run(() -> connect(from, link, address));
     } else if (reachable && from.isAlive() && to != null && to.isRunning() && to.acceptor != null) {
       if (to.acceptor.admitsRelease(from.role, from.format)) {
         link.join(new SimLink(this, to, to.acceptor));

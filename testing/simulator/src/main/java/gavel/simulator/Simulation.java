@@ -198,9 +198,9 @@ final class Simulation {
       bidders.mayBeUnreadable =
           lot ->
               archive.cold
-                  && cluster.receiver.bookingFor(lot) != null
                   && (archive.health != SimStore.Health.UP
-                      || world.time() <= storeFailedAt + Deadlines.GAP);
+                      || world.time() <= storeFailedAt + Deadlines.GAP)
+                  && cluster.isRetired(lot.sale());
       duringStorm(STORE_GAP_MILLIS, () -> auditArchive(archive));
     }
     world.run(scenario.stormMillis());
@@ -292,7 +292,7 @@ final class Simulation {
     await(() -> audit.audited() == staff.lots().size(), () -> "a lot was not closed and settled");
     slips.check(audit.histories());
     commissions.check(audit.histories());
-    sealedBooks.check(audit.histories());
+    sealedBooks.check(audit.histories(), restrictions);
     eitherOrClients.check(audit.histories());
     platforms.check(audit.histories());
     audit.histories().forEach(RostrumAids::check);
@@ -321,6 +321,12 @@ final class Simulation {
     await(
         () -> cluster.gateways.stream().allMatch(Gateway::knowsTheTime),
         () -> "a gateway has the wrong time");
+    // With no store there are no notes of snapshots, so all shards must come to rest at once.
+    if (store != null) {
+      store.health = SimStore.Health.DOWN;
+    }
+    await(() -> cluster.unrest() == null, () -> String.valueOf(cluster.unrest()));
+    cluster.requireEqualReplicas();
   }
 
   /** The bids name no lot, so they change no history. Their refusals must still be committed. */

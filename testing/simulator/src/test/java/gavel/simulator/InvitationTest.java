@@ -185,6 +185,13 @@ class InvitationTest extends ClosingLot {
       at(-6000, restart ? () -> machine.stop(true) : process::pause);
       at(-3000, restart ? machine::start : process::resume);
     }
+    // Until then it cannot be told from a failover, and afterwards not from a cut.
+    for (long time = -6000; time <= -4750; time += 250) {
+      at(time, () -> assertThat(broadcaster().invites(LOT.sale())).isTrue());
+    }
+    Runnable isBack = () -> assertThat(broadcaster().invites(LOT.sale())).isTrue();
+    long echoed = 3 * Deadlines.GATEWAY_HEARTBEAT;
+    at(-3000, () -> clients.insist(command(LOT.id(), 100), _ -> world.after(echoed, isBack)));
     // This is well short of a new spell of fitness.
     for (long time = -1500; time < 3000; time += 250) {
       at(time, () -> assertThat(broadcaster().invites(LOT.sale())).isTrue());

@@ -10,6 +10,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** Open bugs of ledgers that seldom get a core. All times are simulated. */
 @Tag("known-limit")
@@ -56,9 +58,31 @@ class OpenStarvationTest extends ClosingLot {
     return millisToAReceipt(200);
   }
 
-  @Test
-  void aFailoverStillTakesOverASecond() {
+  @ParameterizedTest
+  @MethodSource("delays")
+  void aFailoverStillTakesOverASecond(int delay) {
     cluster.network.hearsBetweenPauses = true;
+    failOverToTheStarved(delay);
+
+    assertThat(millisToAReceipt(100)).isBetween(1001L, 5000L);
+  }
+
+  /** Each link then closes every 2.5 s, which is hardly longer than a dial and an election take. */
+  @ParameterizedTest
+  @MethodSource("delays")
+  void oneWhoseLinksAlsoKeepClosingStillTakesLongerButEndsOnceTheyLast(int delay) {
+    failOverToTheStarved(delay);
+    world.after(20_000, () -> cluster.network.hearsBetweenPauses = true);
+
+    assertThat(millisToAReceipt(100)).isBetween(1001L, 28_000L);
+  }
+
+  static IntStream delays() {
+    return IntStream.range(0, 20).map(n -> 37 * n);
+  }
+
+  private void failOverToTheStarved(int delay) {
+    world.run(delay);
     Machine owner = owner();
     owner.stop(true);
     for (Machine machine : cluster.machines) {
@@ -66,8 +90,6 @@ class OpenStarvationTest extends ClosingLot {
         SickGateway.inSpells(world, () -> SickGateway.freeze(process(machine)), () -> 400, 2);
       }
     }
-
-    assertThat(millisToAReceipt(100)).isGreaterThan(1000);
   }
 
   private void occupyLedgers() {

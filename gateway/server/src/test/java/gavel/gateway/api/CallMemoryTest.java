@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class CallMemoryTest extends ApiFixture {
@@ -138,6 +139,15 @@ class CallMemoryTest extends ApiFixture {
     assertThat(enter("refused", LARGE)).isFalse();
     call("0").release();
     assertThat(enter("waits", LARGE)).isTrue();
+  }
+
+  @Test
+  void allHousesTogetherMayHaveLittleMoreWaiting() {
+    List.of("a", "b").forEach(name -> enter(name, LARGE));
+    long waiting = IntStream.range(0, 100).filter(n -> enter("h" + n, "" + n, LARGE)).count();
+    assertThat(waiting).isEqualTo(31);
+    call("a").release();
+    assertThat(enter("another", "waits", LARGE)).isTrue();
   }
 
   @Test

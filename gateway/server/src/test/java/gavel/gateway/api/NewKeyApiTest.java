@@ -27,6 +27,7 @@ import java.net.InetSocketAddress;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -40,6 +41,7 @@ class NewKeyApiTest extends ApiFixture {
   private final AtomicLong fetchingMillis = new AtomicLong();
 
   private volatile JWKSet published = new JWKSet();
+  private volatile CompletableFuture<?> mayAnswer = CompletableFuture.completedFuture(null);
   private HttpServer provider;
   private Tokens trusting = tokens;
   private ECKey newKey;
@@ -52,6 +54,7 @@ class NewKeyApiTest extends ApiFixture {
     provider.createContext(
         "/",
         exchange -> {
+          mayAnswer.join();
           exchange.sendResponseHeaders(200, 0);
           exchange.getResponseBody().write(published.toString().getBytes(UTF_8));
           exchange.close();
@@ -64,6 +67,7 @@ class NewKeyApiTest extends ApiFixture {
 
   @AfterEach
   void stopProvider() {
+    mayAnswer.complete(null);
     provider.stop(0);
   }
 
@@ -82,6 +86,36 @@ class NewKeyApiTest extends ApiFixture {
     publishNewKey();
     assertThat(answers).singleElement().asString().contains("\"price\":10000");
     assertThat(ledger.watermark.getKeptOpenCount()).isZero();
+  }
+
+  @Test
+  void andThoughTheFetchForThatIsStillUnderWay() throws Exception {
+    mayAnswer = new CompletableFuture<>();
+    openSaleWithProviderOf("h");
+    bid(forged);
+    ledger.pass(3000);
+    answers.clear();
+    bid(token);
+    ledger.pass(1000);
+    assertThat(holdsUpCloses()).isTrue();
+
+    published = new JWKSet(newKey);
+    mayAnswer.complete(null);
+    publishNewKey();
+    assertThat(answers).singleElement().asString().contains("\"price\":10000");
+    assertThat(holdsUpCloses()).isFalse();
+  }
+
+  @Test
+  void aFetchThatNeverEndsLetsForgersDelayClosesOnlyForItsTimeout() {
+    mayAnswer = new CompletableFuture<>();
+    openSaleWithProviderOf("h");
+    fillTheRoom();
+    for (int step = 0; step < 150; step++) {
+      ledger.pass(100);
+      assertThat(ledger.watermark.getKeptOpenCount()).isZero();
+    }
+    assertThat(holdsUpCloses()).isFalse();
   }
 
   @Test

@@ -10,6 +10,7 @@ import gavel.protocol.auction.BookLine;
 import gavel.protocol.auction.Call;
 import gavel.protocol.auction.Event;
 import gavel.protocol.auction.LotEntry;
+import gavel.protocol.auction.LotStatus;
 import gavel.protocol.auction.LotView;
 import gavel.protocol.auction.MyBid;
 import gavel.protocol.auction.Query;
@@ -70,6 +71,8 @@ record Comparison(Saleroom room, Twin sale) {
       assertThat(entry.getLeaderSource() == BidSource.INTERNET)
           .as("the source of %s", name)
           .isEqualTo(lot.tookTheLead.source == BidSource.INTERNET);
+    } else if (lot.price == 0) {
+      assertThat(entry.hasLeaderSource()).as("the source of %s", name).isFalse();
     }
     SettlementView owed = entry.getSettlement();
     Amounts amounts = owed.getAmounts();
@@ -142,14 +145,29 @@ record Comparison(Saleroom room, Twin sale) {
     assertThat(view.getOpenLots()).isEqualTo(sale.unclosed().size());
     assertThat(summary.getSold())
         .isEqualTo(sale.lots.values().stream().filter(it -> !it.buyer.isEmpty()).count());
+    assertThat(summary.getTotals().getHammer())
+        .isEqualTo(sale.lots.values().stream().mapToLong(it -> it.hammer).sum());
     assertThat(summary.getTotals().getTotal())
         .isEqualTo(sale.lots.values().stream().mapToLong(it -> it.hammer + it.bill.sum()).sum());
     assertThat(List.of(view.getRoomMessage(), view.getBiddersMessage()))
         .containsExactly(sale.roomMessage, sale.biddersMessage);
-    if (!sale.isTimed()) {
+    if (sale.isTimed()) {
+      timedBook();
+    } else {
       order(view);
     }
     Draws.BIDDERS.forEach(this::bidder);
+  }
+
+  private void timedBook() {
+    assertThat(room.ask(query(Query.Kind.BOOK).setLimit(1_000)).getBook().getLinesList())
+        .extracting(BookLine::getMaximum)
+        .as("the book of %s", sale.id)
+        .containsExactlyInAnyOrderElementsOf(
+            sale.unclosed().stream()
+                .filter(lot -> lot.price > 0 || !lot.held.isEmpty())
+                .map(lot -> lot.price == 0 ? 0 : sale.bidding.allowed(lot))
+                .toList());
   }
 
   private void order(SaleView view) {
@@ -166,7 +184,23 @@ record Comparison(Saleroom room, Twin sale) {
       assertThat(view.getCurrentLot()).isEqualTo(sale.rostrum.current.id);
     } else if (!toCome.isEmpty()) {
       assertThat(view.getCurrentLot()).isEqualTo(toCome.getFirst());
+    } else if (!sale.unclosed().isEmpty() && !wasEnded()) {
+      TwinLot first =
+          sale.unclosed().stream()
+              .min(Comparator.comparingInt(lot -> Integer.parseInt(lot.goods)))
+              .orElseThrow();
+      assertThat(view.getCurrentLot()).as("the first lot of %s", sale.id).isEqualTo(first.id);
     }
+  }
+
+  /** A sale that is ended before it has started goes on showing the lot that was its first. */
+  private boolean wasEnded() {
+    return sale.lots.values().stream()
+        .anyMatch(
+            lot ->
+                lot.isClosed()
+                    && lot.status != LotStatus.WITHDRAWN
+                    && lot.status != LotStatus.VOID);
   }
 
   private void bidder(String id) {

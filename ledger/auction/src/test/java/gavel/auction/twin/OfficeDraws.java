@@ -296,21 +296,30 @@ final class OfficeDraws {
     String bidder = draws.registered();
     var call = Call.newBuilder().setLot(lot.id).setBidder(bidder);
     if (draws.chance(3)) {
-      evening.expect(sale, draws.staff().setCancelCall(call), lot.calls.remove(bidder));
+      evening.expect(
+          sale, draws.staff().setCancelCall(call), lot.calls.remove(bidder) ? "" : "no_call");
     } else if (draws.chance(4)) {
       // Files have tests of their own, for what they make of rows that came before.
       evening.expect(
-          sale, draws.staff().setBookCalls(BookCalls.getDefaultInstance()), !sale.isTimed());
+          sale,
+          draws.staff().setBookCalls(BookCalls.getDefaultInstance()),
+          sale.isTimed() ? "not_live" : "");
     } else {
-      boolean allowed =
-          !sale.isTimed()
-              && !lot.isClosed()
-              && sale.objection(lot, bidder, lot.isLedBy(bidder) ? lot.maximum : 0).isEmpty();
-      if (allowed && !lot.calls.contains(bidder)) {
+      String refusal = objectionToACall(lot, bidder);
+      if (refusal.isEmpty() && !lot.calls.contains(bidder)) {
         lot.calls.add(bidder);
       }
-      evening.expect(sale, draws.staff().setBookCall(call), allowed);
+      evening.expect(sale, draws.staff().setBookCall(call), refusal);
     }
+  }
+
+  private String objectionToACall(TwinLot lot, String bidder) {
+    if (sale.isTimed()) {
+      return "not_live";
+    }
+    return lot.isClosed()
+        ? "closed"
+        : sale.objection(lot, bidder, lot.isLedBy(bidder) ? lot.maximum : 0);
   }
 
   void reorder() {

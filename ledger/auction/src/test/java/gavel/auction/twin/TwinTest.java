@@ -4,7 +4,7 @@ import org.junit.jupiter.api.Test;
 
 /** Random evenings of every command, in every kind of sale, must go exactly as the twin's do. */
 class TwinTest {
-  private static final int EVENINGS = Integer.getInteger("gavel.auction.evenings", 200);
+  private static final int EVENINGS = Integer.getInteger("gavel.auction.evenings", 550);
   private static final long FIRST_SEED = Long.getLong("gavel.seed", 1);
 
   @Test
