@@ -14,7 +14,7 @@ After that, only the sales in which it has had a bidder's request or watch in th
   Streams have been told to move by then, and every HTTP answer says so.
 - **A bid is the sale's first request in 10 s at a gateway with no lease, where none of its bidders is watching.** Such a gateway may be just back from a long cut or stall. The bid counts only if it reaches the owner before the end is final.
 - **A bid is the first that a gateway of another cell hears of the sale's bidders.** No lot waits for it until the owner has heard from that gateway, so a slow link can lose it in a lot's last second.
-  This does not affect [steered](../docs/cells.md#steering) clients in a cluster without regions, or those that have lately read or watched the sale there with their token.
+  This does not affect [steered](../docs/cells.md#steering) clients in a cluster without regions, or those that have lately read or watched the sale there with their token. From another region [a read with no token](bugs/far-readers-first-bid-was-refused.md) is enough.
 
 The promise begins when a gateway reads the bid and can tell whose it is. These waits come before that:
 

@@ -10,6 +10,6 @@
 Nearer cells are left out, since staff's tools would make every gateway a guest everywhere.
 
 **Cost.** For five minutes after such a request, that shard's closes wait one round trip to the clerk's gateway. For 10 s that gateway also counts as a way in to the sale, as it does for a bidder.
-A clerk whose only contact in five minutes is a stream, or the command itself, can still lose.
+A clerk whose only contact in five minutes is the command itself can still lose. One who only watches is [awaited as a reader](far-readers-first-bid-was-refused.md).
 
 **Test.** `DatedStaffApiTest.aFarClerksReadAsksForTheLease`.

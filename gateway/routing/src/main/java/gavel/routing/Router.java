@@ -39,6 +39,7 @@ public final class Router {
   private final Questions questions;
   private final ClockBounds clock;
   private final WallClockCheck wallClock;
+  private Consumer<Consumer<Router>> otherLanes = _ -> {};
   private long tickedAt;
   private @Nullable Permit permit;
   private Runnable onLeaseLost = () -> {};
@@ -153,10 +154,28 @@ public final class Router {
    * reaches it in time, and their tools would make every gateway a guest everywhere.
    */
   public void visitIfFar(String sale) {
-    ShardRoute shard = shards.holding(sale);
-    if (shard != null && shard.owner != null && watermarks.isFar(shard.owner)) {
+    if (isFar(sale)) {
       visit(sale);
     }
+  }
+
+  /** Call when anyone else has read a sale, and often while one who is signed in watches it. */
+  public void noteReader(String sale) {
+    if (!cell.byInvitation() && isFar(sale) && watermarks.farReaders.add(sale)) {
+      otherLanes.accept(lane -> lane.readOnAnotherLane(sale));
+    }
+  }
+
+  private void readOnAnotherLane(String sale) {
+    watermarks.farReaders.add(sale);
+    if (shards.holding(sale) == null) {
+      calls.locator().relocate(sale);
+    }
+  }
+
+  private boolean isFar(String sale) {
+    ShardRoute shard = shards.holding(sale);
+    return shard != null && shard.owner != null && watermarks.isFar(shard.owner);
   }
 
   /** Null for a gateway, which takes bids in any sale. */
@@ -174,13 +193,13 @@ public final class Router {
     return !cell.name().isEmpty();
   }
 
-  /** Sets what calls {@link #visitedOnAnotherLane} on the gateway's other lanes. */
-  public void onVisit(Consumer<String> otherLanes) {
-    visits.passOnTo(otherLanes);
+  /** Sets what runs a step on the gateway's other lanes, since a client may next connect to any. */
+  public void shareVisitsWith(Consumer<Consumer<Router>> otherLanes) {
+    this.otherLanes = otherLanes;
+    visits.passOnTo(sale -> otherLanes.accept(lane -> lane.visitedOnAnotherLane(sale)));
   }
 
-  /** The bidder's next connection may come to this lane. */
-  public void visitedOnAnotherLane(String sale) {
+  private void visitedOnAnotherLane(String sale) {
     if (visits.add(sale, true)) {
       calls.locator().relocate(sale);
     }
@@ -524,6 +543,7 @@ public final class Router {
     ledgers.prune();
     leases.sweep();
     visits.sweep(calls.locator());
+    watermarks.farReaders.sweep();
   }
 
   private final class Ownership implements ShardRoutes.Listener {

@@ -78,6 +78,8 @@ final class Watermarks {
 
   final BidBatches batches;
 
+  final FarReaders farReaders;
+
   private final Loop loop;
   private final ShardRoutes shards;
   private final Map<Link, Listener> nodes = new LinkedHashMap<>();
@@ -103,6 +105,7 @@ final class Watermarks {
     // Those who have no page open can bid only through gateways.
     wayIn = !cell.byInvitation();
     intake = new Intake(loop);
+    farReaders = new FarReaders(loop, shards);
     batches = new BidBatches(loop, this);
   }
 
@@ -213,6 +216,7 @@ final class Watermarks {
           .forEach(shard -> visits.addShards(shard.id));
     }
     shardsOf(node).forEach(id -> watermark.addAllSalesInUse(shards.get(id).salesInUse.keySet()));
+    watermark.addAllSalesRead(farReaders.salesIn(id -> shardsOf(node).anyMatch(it -> it == id)));
     if (stopping) {
       // The node may be handed a shard when the lane is no longer there to be asked.
       watermark.setCoversEveryShard(true);

@@ -209,15 +209,12 @@ public final class Gateway implements AutoCloseable {
     List<Api.Lane> all = lanes.values().stream().map(Lane::api).toList();
     tellLanes(
         visited ->
-            visited.onVisit(
-                sale ->
+            visited.shareVisitsWith(
+                step ->
                     all.stream()
                         .filter(other -> !other.router().equals(visited))
                         .forEach(
-                            other ->
-                                other
-                                    .loop()
-                                    .execute(() -> other.router().visitedOnAnotherLane(sale)))));
+                            other -> other.loop().execute(() -> step.accept(other.router())))));
   }
 
   /** Tells the lane's intake the way by which input comes. */

@@ -111,11 +111,11 @@ final class Gateway {
     Lane lane = lanes.get(index);
     if (lane.router == null) {
       lane.router = new Router(process, process, seeds, id, cell);
-      lane.router.onVisit(
-          sale ->
+      lane.router.shareVisitsWith(
+          step ->
               lanes.stream()
                   .filter(other -> !other.equals(lane))
-                  .forEach(other -> other.tell(router -> router.visitedOnAnotherLane(sale))));
+                  .forEach(other -> other.tell(step)));
       stalledAt = world.time();
       opensBy = world.time() + LONGEST_LINKING_MILLIS;
       lane.router.onLeaseLost(() -> lane.leaseLostAt = Math.min(lane.leaseLostAt, world.time()));

@@ -137,7 +137,7 @@ final class ApiCall {
    */
   private static Client meetBidder(Router router, Request request, Client client) {
     if (!request.isFromBidderInSale()) {
-      return request.isFromClerkInSale() ? meetClerk(router, request, client) : client;
+      return request.isInSale() ? meetOther(router, request, client) : client;
     }
     router.visit(request.sale());
     Consumer<FullHttpResponse> mark =
@@ -152,12 +152,17 @@ final class ApiCall {
     return new Client(client.sender(), client.awaited(), mark.andThen(client.reply()));
   }
 
-  /** Only the answer shows that the sale is the clerk's own, and by then its owner is known. */
-  private static Client meetClerk(Router router, Request request, Client client) {
+  /** Only the answer shows that the caller may see the sale, and by then its owner is known. */
+  private static Client meetOther(Router router, Request request, Client client) {
     Consumer<FullHttpResponse> visit =
         response -> {
-          if (response.status().code() < 400) {
+          if (response.status().code() >= 400) {
+            return;
+          }
+          if (request.isFromClerkInSale()) {
             router.visitIfFar(request.sale());
+          } else {
+            router.noteReader(request.sale());
           }
         };
     return new Client(client.sender(), client.awaited(), visit.andThen(client.reply()));

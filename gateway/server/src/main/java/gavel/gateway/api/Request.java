@@ -96,9 +96,13 @@ final class Request {
     return isInSaleFrom(role -> role.includes(Role.CLERK));
   }
 
+  boolean isInSale() {
+    return route.segments().contains("{sale}");
+  }
+
   private boolean isInSaleFrom(Predicate<Role> sender) {
     try {
-      return route.segments().contains("{sale}")
+      return isInSale()
           && headers.contains(HttpHeaderNames.AUTHORIZATION)
           && sender.test(caller().role())
           && caller().covers(sale());

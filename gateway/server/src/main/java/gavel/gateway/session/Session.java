@@ -133,10 +133,12 @@ public final class Session {
     }
   }
 
-  /** Has the lane want the leases of the sales that a bidder watches. */
+  /** Has the lane want the leases of the sales that a bidder watches, and staff's be awaited. */
   public void visitSales() {
     if (isBidder()) {
       screen.watches.sales().forEach(lane.router::visit);
+    } else if (isSignedIn()) {
+      screen.watches.sales().forEach(lane.router::noteReader);
     }
   }
 

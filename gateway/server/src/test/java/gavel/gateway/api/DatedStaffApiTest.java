@@ -92,6 +92,20 @@ class DatedStaffApiTest extends ApiFixture {
     assertThat(ledger.watermark.getSalesInUseCount()).isEqualTo(asks ? 1 : 0);
   }
 
+  @ParameterizedTest
+  @CsvSource({"320,1", "0,0"})
+  void aFarReadWithNoTokenIsAwaitedWithoutALease(int distanceMillis, int awaited) {
+    ledger.distanceMillis = distanceMillis;
+    ledger.pass(Deadlines.VISIT);
+    get(LOT, NOBODY).is(200);
+    ledger.pass(400);
+    assertThat(ledger.watermark.getSalesReadCount()).isEqualTo(awaited);
+    assertThat(ledger.watermark.getSalesInUseCount()).isZero();
+
+    ledger.pass(Deadlines.VISIT + 1000);
+    assertThat(ledger.watermark.getSalesReadCount()).isZero();
+  }
+
   @Test
   void aSaveWhoseSaleCannotBeReadEarnsTimeForItsRetry() {
     ledger.mute = true;

@@ -203,6 +203,7 @@ public final class LaneLink {
         // A broadcaster's signed-in pages may all be in its queue, so it need not be visiting.
         mark.getDoorJammed() && (mark.getLeasesBySale() || stage != Stage.ELSEWHERE),
         mark.getSalesInUseList(),
+        mark.getSalesReadList().stream().filter(hasSale).toList(),
         mark.getLeasesBySale() && mark.getHeartbeat() > ownedAt
             ? history.namedAt.keySet().stream().filter(hasSale).toList()
             : null);

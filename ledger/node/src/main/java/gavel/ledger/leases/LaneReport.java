@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  * @param hasDied whether there is more than silence to show that its process has gone
  * @param doorJammed whether clients who may be this shard's bidders wait long to connect to it
  * @param salesInUse the sales that its bidders are using
+ * @param salesRead those that others have lately read there, if it is in another region
  * @param onlySales those that its lease covers, or null for all
  */
 public record LaneReport(
@@ -49,6 +50,7 @@ public record LaneReport(
     boolean hasDied,
     boolean doorJammed,
     List<String> salesInUse,
+    List<String> salesRead,
     @Nullable List<String> onlySales) {
   /** Far enough back to be added to. */
   public static final long NEVER = Long.MIN_VALUE / 2;
@@ -107,6 +109,7 @@ public record LaneReport(
         false,
         false,
         false,
+        List.of(),
         List.of(),
         null);
   }

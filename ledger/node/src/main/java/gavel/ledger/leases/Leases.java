@@ -295,7 +295,10 @@ public final class Leases {
     grant(at);
     collectDebts(at, reports);
     advance(at);
-    reports.forEach(lane -> stragglers.awaitHeldBids(lane, isLeased(lane.lane()), watermark));
+    for (LaneReport lane : reports) {
+      stragglers.awaitHeldBids(lane, isLeased(lane.lane()), watermark);
+      stragglers.awaitReaders(at, lane);
+    }
     boolean mayBlame = at.mayBar() && mostAreSound(at.now());
     for (TrackedLane lane : lanes.values()) {
       if (lane.lease() == TrackedLane.Lease.HELD || lane.lease() == TrackedLane.Lease.REVOKED) {

@@ -78,6 +78,20 @@ final class Stragglers {
     }
   }
 
+  /** Call after {@link #review}. A reader's first bid takes too long to come unannounced. */
+  void awaitReaders(Leases.Situation at, LaneReport lane) {
+    if (lane.hasDied() || at.now() - lane.heardAt() >= Deadlines.LAST_WORD) {
+      return;
+    }
+    for (String sale : lane.salesRead()) {
+      long through = lane.answered(sale, host::houseOf);
+      answered.merge(sale, through, Math::min);
+      if (through + Deadlines.SLACK < at.wanted() && host.mayBeWaiting(sale)) {
+        host.ask(lane.lane());
+      }
+    }
+  }
+
   private static boolean isPassed(TrackedLane lane, ShardWatermark watermark) {
     long furthest = lane.isLeased() ? watermark.everySale() : watermark.shared();
     return lane.report.answered() + Deadlines.SLACK < furthest;

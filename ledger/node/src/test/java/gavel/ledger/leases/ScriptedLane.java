@@ -70,6 +70,7 @@ final class ScriptedLane {
             false,
             doorJammed,
             List.of(),
+            List.of(),
             null));
     silent = stage == Stage.STOPPED;
   }
