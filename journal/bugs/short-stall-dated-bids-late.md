@@ -17,7 +17,7 @@ On a connection that has sent nothing, the time of the last send is that of the 
 
 **Cost.** One system call for each bid, deferred read and new connection, only while the lane lags. A client whose handshake a full accept queue dropped until after the end is now late, where the doubt about everyone used to cover it.
 
-**What remains.** The kernel keeps one time for each connection. So a bid that more input follows within a stall of under 0.5 s is dated by that input. Timestamps for each packet would not help: TCP merges queued segments and keeps the last one's time.
+**What remains.** The kernel keeps one time for each connection. So a bid that more input follows within a lag of under 0.5 s is dated by that input, [unless the lane stood still](followed-bid-was-dated-late.md). Timestamps for each packet would not help: TCP merges queued segments and keeps the last one's time.
 Treating the whole stall as doubt would move a hard close in any storm, since pages keep sending after an end.
 In the other direction, a bidder who connects before an end and sends after it, while a flood keeps the connection unaccepted, still earns a gap, as an honest one with those two times must.
 Off Linux, and in a machine that is itself suspended, dates are as before.

@@ -24,6 +24,11 @@ public final class Intake {
     /** For at least how long nothing more has come. It is asked only while the lane lags. */
     long quietFor();
 
+    /** Whether the input in hand may have come before that, since it was read with more. */
+    default boolean isFollowed() {
+      return false;
+    }
+
     /** How long the request in hand waited for a handshake, which counts against its deadline. */
     default long waitedAtDoor() {
       return 0;
@@ -339,6 +344,11 @@ public final class Intake {
     // Input that is older than the lane's lag has waited for its own sender.
     long oldest = Math.min(oldestUnread(), ifLagging(inLine));
     long by = oldest < now ? Math.max(oldest, lastCameBy(connection, now)) : now;
+    if (oldest < now && connection.isFollowed()) {
+      // The kernel has only the time of what followed. A mere lag earns no doubt, or anyone could
+      // move a storm's end with a late bid and a ping.
+      from = Math.min(from - Deadlines.SLACK, unreadInput.pausedSince(oldest)) + Deadlines.SLACK;
+    }
     return new Reading(Math.min(by, Math.max(from, connection.openedAt())), by, now);
   }
 

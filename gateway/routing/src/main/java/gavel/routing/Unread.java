@@ -19,6 +19,9 @@ final class Unread {
   /** A longer wait delays closes. A marker that is quick always comes round sooner. */
   static final long LAG_MILLIS = 100;
 
+  /** A busy lane ticks more often than this, so it has stood still. */
+  private static final long PAUSE_MILLIS = 2 * LAG_MILLIS;
+
   /** A marker passes a socket at its first read, and after a stall that may not empty it. */
   private static final int CATCH_UP_TICKS = 3;
 
@@ -48,6 +51,12 @@ final class Unread {
   /** What that was before each of the last few ticks. All input before the first is handled. */
   private final Deque<Long> readThroughBefore = new ArrayDeque<>();
 
+  private long tickedAt;
+
+  // The last time in which the lane stood still.
+  private long pausedAt;
+  private long resumedAt = Long.MIN_VALUE;
+
   private long laggedAt = Long.MIN_VALUE;
 
   /** How far the wall clock was ahead of the loop's at the last look. */
@@ -59,6 +68,7 @@ final class Unread {
   Unread(Loop loop) {
     this.loop = loop;
     readThrough = loop.millis();
+    tickedAt = readThrough;
     wallAhead = loop.wallMillis() - readThrough;
     readThroughBefore.addAll(Collections.nCopies(CATCH_UP_TICKS, readThrough));
   }
@@ -72,6 +82,8 @@ final class Unread {
     readThroughBefore.removeFirst();
     readThroughBefore.addLast(readThrough);
     long sentAt = loop.millis();
+    noticeAnyPause(sentAt);
+    tickedAt = sentAt;
     if (markersOut == 0 || sentAt - markerSentAt >= NEXT_MARKER_MILLIS) {
       markersOut++;
       markerSentAt = sentAt;
@@ -93,6 +105,19 @@ final class Unread {
     return stalls.isEmpty()
         ? Long.MAX_VALUE
         : Math.max(stalls.getFirst().from, readThroughBefore.getFirst());
+  }
+
+  /** When a pause began in which input this old may have lain, or {@code Long.MAX_VALUE}. */
+  long pausedSince(long oldest) {
+    noticeAnyPause(loop.millis());
+    return resumedAt > oldest ? Math.max(oldest, pausedAt) : Long.MAX_VALUE;
+  }
+
+  private void noticeAnyPause(long now) {
+    if (now - tickedAt >= PAUSE_MILLIS) {
+      pausedAt = tickedAt;
+      resumedAt = now;
+    }
   }
 
   /** When the oldest unread input may have come, or {@code Long.MAX_VALUE} if it is all new. */

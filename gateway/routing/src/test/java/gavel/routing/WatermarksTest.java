@@ -192,6 +192,9 @@ class WatermarksTest extends RouterFixture {
   private record Socket(long openedAt, long acceptedAt, long quietFor)
       implements Intake.Connection {}
 
+  private record Followed(long openedAt, long acceptedAt, long quietFor, boolean isFollowed)
+      implements Intake.Connection {}
+
   private record InLine(long openedAt, long acceptedAt, long quietFor, long queuedFrom)
       implements Intake.Connection {}
 
@@ -235,13 +238,23 @@ class WatermarksTest extends RouterFixture {
     assertThat(request.hasPerhapsFrom()).isFalse();
   }
 
-  /** An open bug. A shorter threshold would extend lots for a busy lane's ordinary turns. */
   @Test
-  @Tag("known-limit")
-  void aBidThatMoreInputFollowedInAShortStallIsStillDatedByThat() {
+  void aBidThatMoreInputFollowedInAShortStallMayBeFromAllOfIt() {
     router.intake().readsWith(_ -> {});
     cluster.lag(400);
-    router.intake().swapConnection(new Socket(0, 0, 0));
+    router.intake().swapConnection(new Followed(0, 0, 0, true));
+    Request request = bid();
+    assertThat(request.getReadAt()).isEqualTo(6400);
+    assertThat(request.getPerhapsFrom()).isEqualTo(6000 + Deadlines.SLACK);
+  }
+
+  /** An open bug. Doubt here would let any late bidder move a storm's end with a ping. */
+  @Test
+  @Tag("known-limit")
+  void aBidThatMoreInputFollowedWhileItsLaneOnlyLaggedIsStillDatedByThat() {
+    router.intake().readsWith(_ -> {});
+    cluster.pass(400);
+    router.intake().swapConnection(new Followed(0, 0, 0, true));
     Request request = bid();
     assertThat(request.getReadAt()).isEqualTo(6400);
     assertThat(request.hasPerhapsFrom()).isFalse();

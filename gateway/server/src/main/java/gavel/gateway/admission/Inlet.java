@@ -76,6 +76,11 @@ public final class Inlet extends ChannelDuplexHandler implements Intake.Connecti
       return false;
     }
 
+    /** Whether this read may hold messages that were sent at different times. */
+    default boolean holdsSeveral(ByteBuf input) {
+      return false;
+    }
+
     /** How much it is given each time that its turn comes. */
     int bytesAVisit();
 
@@ -125,6 +130,7 @@ public final class Inlet extends ChannelDuplexHandler implements Intake.Connecti
   private boolean wanted = true;
   private boolean paused;
   private boolean inLine;
+  private boolean readSeveral;
 
   /** Since when the input that is next has awaited its present turn. */
   private long inLineSince;
@@ -238,6 +244,11 @@ public final class Inlet extends ChannelDuplexHandler implements Intake.Connecti
   }
 
   @Override
+  public boolean isFollowed() {
+    return readSeveral;
+  }
+
+  @Override
   public void handlerRemoved(ChannelHandlerContext context) {
     dropAll();
   }
@@ -255,6 +266,7 @@ public final class Inlet extends ChannelDuplexHandler implements Intake.Connecti
   private void take(ChannelHandlerContext context, ByteBuf bytes) {
     // Whatever follows chatter must not wait for it.
     passChatter();
+    readSeveral = reader.holdsSeveral(bytes);
     if (chunks.isEmpty()) {
       reader.preview(bytes);
     }

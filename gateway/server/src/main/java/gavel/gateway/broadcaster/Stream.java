@@ -25,6 +25,7 @@ import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
 final class Stream
     implements Protocol, FrameReader.Messages, Connection, Intake.Connection, OpenStreams.Stream {
   private static final int MAX_BACKLOG_BYTES = 64 << 10;
+  private static final int LONGEST_HEADER_BYTES = 8;
   private static final int BYTES_A_UNIT = 256;
   private static final long CLOSE_WAIT_NANOS = 2_000_000_000L;
 
@@ -51,6 +52,9 @@ final class Stream
   private boolean closed;
   private boolean throttled;
 
+  /** What is left of the read in hand, with the present frame's header but not its payload. */
+  private int bytesLeft;
+
   Stream(Lane lane, ClientSocket socket, Places.Place place, Client network) {
     this.lane = lane;
     this.socket = socket;
@@ -73,8 +77,10 @@ final class Stream
     int at = 0;
     Intake.Connection outer = lane.router.intake().swapConnection(this);
     try {
+      bytesLeft = input.length;
       for (int end; !closed && (end = frames.read(input, at, this)) > at; ) {
         at = end;
+        bytesLeft = input.length - at;
       }
     } catch (CorruptedWebSocketFrameException corrupt) {
       WebSocketCloseStatus status = corrupt.closeStatus();
@@ -115,12 +121,18 @@ final class Stream
   }
 
   @Override
+  public boolean isFollowed() {
+    return bytesLeft > LONGEST_HEADER_BYTES;
+  }
+
+  @Override
   public long queuedFrom() {
     return socket.queuedFrom;
   }
 
   @Override
   public void frameRead(int bytes) {
+    bytesLeft -= bytes;
     session.charge(1 + bytes / BYTES_A_UNIT);
   }
 

@@ -292,6 +292,13 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame>
     return screen.isProbed() && holdsUnder(PROBES_PONG_BYTES + 1 + TlsRecords.SPREAD_BYTES, input);
   }
 
+  @Override
+  public boolean holdsSeveral(ByteBuf input) {
+    return sendQueue.isSecure()
+        ? TlsRecords.mostPlainBytes(input) == Integer.MAX_VALUE
+        : !TextFrames.isOneFrame(input);
+  }
+
   /** Whether a read begins a message, and has fewer than so many bytes once it is decrypted. */
   private boolean holdsUnder(int bytes, ByteBuf input) {
     int most = sendQueue.isSecure() ? TlsRecords.mostPlainBytes(input) : input.readableBytes();

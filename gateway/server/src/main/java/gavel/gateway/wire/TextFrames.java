@@ -49,6 +49,17 @@ final class TextFrames {
     return length <= LONGEST_TEXT && bytes < 4 + MASK_BYTES + length;
   }
 
+  /** Whether the input is exactly one masked frame, of any kind. */
+  static boolean isOneFrame(ByteBuf input) {
+    int at = input.readerIndex();
+    int bytes = input.readableBytes() - 2 - MASK_BYTES;
+    if (bytes < 0) {
+      return false;
+    }
+    int code = input.getByte(at + 1) & 0x7F;
+    return bytes == (code < TWO_BYTE_LENGTH ? code : 2 + input.getUnsignedShort(at + 2));
+  }
+
   /** Looks at the front of the input, and leaves it there. */
   void load(ByteBuf input) {
     end = Math.min(WINDOW_BYTES, input.readableBytes());
