@@ -10,7 +10,7 @@ So an outage was over when a port opened, and a quicker restart gave a shorter g
 
 Those three, and now the doors, only report time that was lost. The shard's state decides what that time is worth.
 
-- **The shard keeps one `Outage`.** From format 7, a gap for every sale joins the last outage unless bidders have had 2 s since. `Shard.joinOutage` gives the gap the whole length.
+- **The shard keeps one `Outage`.** From format 7, a gap for every sale joins the last outage unless bidders have had 2 s since, and [its trouble began later](bugs/crowd-in-waves-moved-ends-too-far.md). `Shard.joinOutage` gives the gap the whole length.
 - **A sale remembers how far the outage has moved it.** So a piece also gives back what earlier pieces passed over. `GapsTest` splits 300 outages at random, and none gives less time than the same outage in one piece, or over 2 s more.
 - **A lane says when its door is jammed,** and `Doors` logs pieces meanwhile. That needs no format, so it also works in a cluster that is half upgraded.
 

@@ -51,6 +51,17 @@ class JammedDoorsTest extends ClosingLot {
   }
 
   @Test
+  void aCrowdThatComesInWavesEarnsNoMoreThanOneThatNeverPauses() {
+    cutGateways(cluster.machines.stream().map(it -> it.name).toList(), -1000, 8000);
+    for (long time = 9000; time <= 63_000; time += 9000) {
+      jamDoors(time, time);
+    }
+
+    long counted = 64_000 + Deadlines.GAP + 5000;
+    assertThat(lotAt(150_000).getView().getEndsAt() - end).isBetween(2 * 64_000L, 2 * counted);
+  }
+
+  @Test
   void plannedChangesOfOwnerDoNotRenewTheTimeForAFaultsCrowd() {
     cutGateways(cluster.machines.stream().map(it -> it.name).toList(), -1000, 3000);
     jamDoors(0, 330_000);

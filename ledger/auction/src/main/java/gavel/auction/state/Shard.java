@@ -263,13 +263,15 @@ public final class Shard {
   }
 
   /**
-   * Adds a gap to the last outage, unless bidders have had time to retry since that. It returns the
-   * gap with the whole outage's length, so that the grace does not depend on how that was logged.
-   * One with no length of its own only keeps the outage open, and stays a short gap.
+   * Adds a gap to the last outage, unless its trouble began later and bidders have had time to
+   * retry since. It returns the gap with the whole outage's length, so that the grace does not
+   * depend on how that was logged. One with no length of its own only keeps the outage open, and
+   * stays a short gap.
    */
   private GapRecord joinOutage(GapRecord gap) {
     ShardRecord.Outage.Builder outage = state.getOutageBuilder();
-    if (outage.getNumber() == 0 || gap.getFrom() >= outage.getUntil() + LONG_GAP_MS) {
+    boolean resumes = gap.getSince() < outage.getUntil();
+    if (outage.getNumber() == 0 || (!resumes && gap.getFrom() >= outage.getUntil() + LONG_GAP_MS)) {
       outage.clear().setNumber(state.getGaps() + 1);
     }
     long began = Math.max(Math.max(gap.getFrom(), gap.getSince()), outage.getUntil());
