@@ -35,6 +35,7 @@ public abstract class Connection {
   private @Nullable Tls tls;
   private boolean full;
   private boolean connected;
+  private boolean isEstablished;
   private boolean reading = true;
   private boolean closed;
 
@@ -44,6 +45,9 @@ public abstract class Connection {
 
   /** Handles the whole messages in {@code data[from, to)}, and returns where the rest begins. */
   abstract int consume(byte[] data, int from, int to) throws IOException;
+
+  /** Called once, when what is sent would no longer wait for a handshake. */
+  void established() {}
 
   /** Called once if the connection ends other than by {@link #close}. */
   abstract void lost();
@@ -100,6 +104,16 @@ public abstract class Connection {
   private void becomeConnected() {
     connected = true;
     tls = secure.get();
+    if (tls == null) {
+      reactor.at(0, this::establish);
+    }
+  }
+
+  private void establish() {
+    if (!isEstablished && !closed) {
+      isEstablished = true;
+      established();
+    }
   }
 
   /** Stops or resumes reading, so that the server meets a full socket. */
@@ -192,6 +206,9 @@ public abstract class Connection {
     }
     if (rest < end || unconsumed.length > 0) {
       unconsumed = rest == end ? NOTHING : Arrays.copyOfRange(data, rest, end);
+    }
+    if (!isEstablished && tls != null && tls.isEstablished()) {
+      establish();
     }
   }
 

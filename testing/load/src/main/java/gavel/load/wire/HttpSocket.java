@@ -11,6 +11,9 @@ import java.util.regex.Pattern;
 public final class HttpSocket extends Connection {
   /** Receives a socket's events. */
   public interface Listener {
+    /** The connection is made, TLS included. A request may be sent sooner, and then waits. */
+    default void ready() {}
+
     /** After the {@code last} answer the socket takes no more requests, and is lost. */
     void answered(int status, String body, boolean last);
 
@@ -61,6 +64,11 @@ public final class HttpSocket extends Connection {
       fail();
     }
     return body + size;
+  }
+
+  @Override
+  void established() {
+    listener.ready();
   }
 
   @Override

@@ -2,6 +2,7 @@ package gavel.load.wire;
 
 import static javax.net.ssl.SSLEngineResult.HandshakeStatus.NEED_TASK;
 import static javax.net.ssl.SSLEngineResult.HandshakeStatus.NEED_WRAP;
+import static javax.net.ssl.SSLEngineResult.HandshakeStatus.NOT_HANDSHAKING;
 
 import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
@@ -60,6 +61,10 @@ final class Tls {
     while (engine.wrap(plain, shared.clear()).bytesProduced() > 0 || runTasks()) {
       sealed.add(copy(shared.flip()));
     }
+  }
+
+  boolean isEstablished() {
+    return engine.getHandshakeStatus() == NOT_HANDSHAKING;
   }
 
   /** Frees the native memory now, since a worker seldom collects garbage. */

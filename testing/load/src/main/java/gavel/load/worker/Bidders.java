@@ -28,7 +28,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
-import java.util.stream.Stream;
 
 /** A worker's bidders. Each has two lines, to different gateways, and sends every bid when due. */
 final class Bidders implements Crowd {
@@ -80,7 +79,11 @@ final class Bidders implements Crowd {
       pages.followSteering();
     }
     this.copies =
-        new Copies(network, this::ended, bidder -> Objects.requireNonNull(senders.get(bidder)));
+        new Copies(
+            network,
+            this::ended,
+            bidder -> Objects.requireNonNull(senders.get(bidder)),
+            bid -> linesOf(bid).getLast());
     this.streamCopies = new StreamCopies(reactor);
     this.retries = new Retries(network, workload.plan().unboundedRetries(), this::send);
     workload.forEachBid(
@@ -140,12 +143,11 @@ final class Bidders implements Crowd {
   private void openLines(int bidder) {
     var sender = (Sender.OnPage) Objects.requireNonNull(senders.get(bidder));
     int own = sender.page().gateway();
-    httpLines(bidder).forEach(HttpLine::close);
     lines.put(
         bidder,
         List.of(
             new PageLine(sender.page(), copies, this::ended),
-            new HttpLine(network, sender.another(List.of(own)), sender, this::ended)));
+            new BrowserLine(network, sender.another(List.of(own)), sender, this::ended)));
     if (start != 0) {
       connectAhead(bidder);
     }
@@ -153,14 +155,8 @@ final class Bidders implements Crowd {
 
   private void connectAhead(int bidder) {
     if (!workload.hasOnlyFirstBids() || !workload.bidsOnPages()) {
-      httpLines(bidder).forEach(HttpLine::connect);
+      Objects.requireNonNull(lines.get(bidder)).forEach(Line::connectAhead);
     }
-  }
-
-  private Stream<HttpLine> httpLines(int bidder) {
-    return lines.getOrDefault(bidder, List.of()).stream()
-        .filter(HttpLine.class::isInstance)
-        .map(HttpLine.class::cast);
   }
 
   private void connectPrograms(Target target) throws IOException, InterruptedException {

@@ -1,6 +1,7 @@
 package gavel.load.worker;
 
 import gavel.client.GavelClient;
+import gavel.load.plan.PlannedBid;
 import gavel.load.wire.Network;
 import gavel.load.wire.Reactor;
 import java.util.ArrayDeque;
@@ -9,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
@@ -20,7 +22,10 @@ final class Copies {
   private static final long PING_MICROS = GavelClient.COPY_AFTER.toNanos() / 1000 / 2;
   private static final long SWEEP_MICROS = 10_000;
 
-  /** Each takes a socket, and a worker has only so many. Further bids wait without a copy. */
+  /**
+   * Each of a program's takes a socket, and a worker has only so many. Further bids wait without a
+   * copy.
+   */
   private static final int MOST_IN_FLIGHT = 3_000;
 
   private record Sent(Sending sending, long at) {}
@@ -29,13 +34,19 @@ final class Copies {
   private final Reactor reactor;
   private final Sending.Listener listener;
   private final IntFunction<Sender> senders;
+  private final Function<PlannedBid, Line> spareLines;
 
   /** Oldest first, so that the many bids which are answered in time need no timer. */
   private final ArrayDeque<Sent> recent = new ArrayDeque<>();
 
   private final Map<Sending, HttpLine> inFlight = new LinkedHashMap<>();
 
-  Copies(Network network, Sending.Listener listener, IntFunction<Sender> senders) {
+  Copies(
+      Network network,
+      Sending.Listener listener,
+      IntFunction<Sender> senders,
+      Function<PlannedBid, Line> spareLines) {
+    this.spareLines = spareLines;
     this.senders = senders;
     this.network = network;
     this.reactor = network.reactor();
@@ -103,9 +114,13 @@ final class Copies {
     int gateway = senders.apply(sent.sending().bid().bidder()).another(tried);
     tried.add(gateway);
     Sending copy = sent.sending().copy(reactor.now());
-    HttpLine line = new HttpLine(network, gateway, senders.apply(copy.bid().bidder()), this::ended);
-    inFlight.put(copy, line);
-    line.send(copy);
+    if (spareLines.apply(copy.bid()) instanceof BrowserLine browser) {
+      browser.send(copy, gateway);
+    } else {
+      var line = new HttpLine(network, gateway, senders.apply(copy.bid().bidder()), this::ended);
+      inFlight.put(copy, line);
+      line.send(copy);
+    }
     reactor.at(reactor.now() + copyAfter(sent), () -> copy(sent, tried));
   }
 

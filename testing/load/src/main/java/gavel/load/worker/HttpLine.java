@@ -5,21 +5,35 @@ import gavel.load.trace.Request.Attempt;
 import gavel.load.trace.Violation.Promise;
 import gavel.load.wire.HttpSocket;
 import gavel.load.wire.Network;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Queue;
 import org.jspecify.annotations.Nullable;
 
-/** A bidder's HTTP connections. Like a browser, it opens another when all are busy. */
+/** A program's HTTP connections. It opens another for a request that finds all of them busy. */
 final class HttpLine implements Line {
   private static final int MOST_CONNECTIONS = 6;
+
+  /** An answer as an attempt records it. */
+  record Reply(int status, String code, String body) {
+    static Reply of(Network network, boolean wasAsked, int status, String body) {
+      // A 408 is how some balancers say that they are closing an idle connection.
+      if (!wasAsked && status != 408) {
+        network.messages().reject(Promise.RIGHT_ANSWERS, "a " + status + " to no request: " + body);
+      }
+      if (!wasAsked || (status >= 500 && !body.startsWith("{"))) {
+        // A balancer's own page says nothing of the bid.
+        return new Reply(0, Attempt.ERROR_PAGE, "");
+      }
+      String code =
+          status == 201 ? "receipt" : Json.MAPPER.readTree(body).path("code").asString("");
+      return new Reply(status, code, body);
+    }
+  }
 
   private final Network network;
   private final Sender sender;
   private final Sending.Listener listener;
   private final List<Slot> slots = new ArrayList<>();
-  private final Queue<Sending> queued = new ArrayDeque<>(1);
   private int gateway;
 
   HttpLine(Network network, int gateway, Sender sender, Sending.Listener listener) {
@@ -29,8 +43,8 @@ final class HttpLine implements Line {
     this.listener = listener;
   }
 
-  /** Connects ahead of the first bid, as loading the lot's page would have. */
-  void connect() {
+  @Override
+  public void connectAhead() {
     slots.add(new Slot());
   }
 
@@ -49,28 +63,12 @@ final class HttpLine implements Line {
 
   @Override
   public boolean ready() {
-    return sender.queues() || hasRoom();
-  }
-
-  private boolean hasRoom() {
     return slots.size() < MOST_CONNECTIONS || idle() != null;
   }
 
   @Override
   public void send(Sending sending) {
     sending.via = this;
-    sending.gateway = gateway;
-    queued.add(sending);
-    sendQueued();
-  }
-
-  private void sendQueued() {
-    while (!queued.isEmpty() && hasRoom()) {
-      write(queued.remove());
-    }
-  }
-
-  private void write(Sending sending) {
     Slot slot = idle();
     if (slot == null) {
       slot = new Slot();
@@ -84,9 +82,6 @@ final class HttpLine implements Line {
 
   @Override
   public void expire(long sentBefore) {
-    while (!queued.isEmpty() && queued.element().sentAt < sentBefore) {
-      listener.ended(queued.remove(), -1, true, 0, DISCONNECTED, "");
-    }
     for (Slot slot : List.copyOf(slots)) {
       if (slot.sending != null && slot.sending.sentAt < sentBefore) {
         slot.socket.fail();
@@ -105,23 +100,8 @@ final class HttpLine implements Line {
       if (last) {
         leave();
       }
-      if (sending == null) {
-        // A 408 is how some balancers say that they are closing an idle connection.
-        if (status != 408) {
-          network
-              .messages()
-              .reject(Promise.RIGHT_ANSWERS, "a " + status + " to no request: " + body);
-        }
-        return;
-      }
-      if (status >= 500 && !body.startsWith("{")) {
-        // A balancer's own page says nothing of the bid.
-        end(0, Attempt.ERROR_PAGE, "");
-        return;
-      }
-      String code =
-          status == 201 ? "receipt" : Json.MAPPER.readTree(body).path("code").asString("");
-      end(status, code, body);
+      Reply reply = Reply.of(network, sending != null, status, body);
+      end(reply.status(), reply.code(), reply.body());
     }
 
     @Override
@@ -143,7 +123,6 @@ final class HttpLine implements Line {
       if (ended != null) {
         listener.ended(ended, through, true, status, code, body);
       }
-      sendQueued();
     }
   }
 }

@@ -4,6 +4,9 @@ package gavel.load.worker;
 interface Line {
   String DISCONNECTED = "disconnected";
 
+  /** Opens a connection before the first bid, as loading the lot's page would have. */
+  default void connectAhead() {}
+
   boolean ready();
 
   void send(Sending sending);

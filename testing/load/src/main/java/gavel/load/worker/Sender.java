@@ -9,9 +9,6 @@ import java.util.List;
 sealed interface Sender {
   String request(Sending sending, int gateway);
 
-  /** Whether a request waits for a connection when all are busy, instead of failing. */
-  boolean queues();
-
   /** The gateway through which to try a bid that these have not answered. */
   int another(List<Integer> tried);
 
@@ -23,11 +20,6 @@ sealed interface Sender {
     @Override
     public String request(Sending sending, int gateway) {
       return sending.httpRequest(network.gateways().get(gateway).getHostString(), token);
-    }
-
-    @Override
-    public boolean queues() {
-      return false;
     }
 
     @Override
@@ -46,11 +38,6 @@ sealed interface Sender {
     @Override
     public String request(Sending sending, int gateway) {
       return page.bid(gateway, sending.lot, sending.key, sending.amount(), sending.bid().max());
-    }
-
-    @Override
-    public boolean queues() {
-      return true;
     }
 
     @Override

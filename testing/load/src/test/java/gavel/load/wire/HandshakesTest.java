@@ -3,17 +3,8 @@ package gavel.load.wire;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import gavel.load.plan.Target;
-import io.netty.pkitesting.CertificateBuilder;
-import io.netty.pkitesting.X509Bundle;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
-import java.net.ServerSocket;
-import java.net.URI;
-import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.FutureTask;
-import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSession;
 import javax.net.ssl.SSLSocket;
 import org.junit.jupiter.api.AutoClose;
@@ -22,27 +13,11 @@ import org.junit.jupiter.api.Timeout;
 
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class HandshakesTest implements StreamSocket.Listener {
-  @AutoClose private final ServerSocket server;
-  private final InetSocketAddress address;
-  private final Reactor reactor;
+  @AutoClose private final TlsServer server = new TlsServer();
+  private final Reactor reactor = server.reactor;
   private boolean opened;
 
-  HandshakesTest() throws Exception {
-    X509Bundle identity =
-        new CertificateBuilder()
-            .subject("CN=localhost")
-            .addSanDnsName("localhost")
-            .setIsCertificateAuthority(true)
-            .buildSelfSigned();
-    SSLContext tls = SSLContext.getInstance("TLS");
-    tls.init(identity.toKeyManagerFactory().getKeyManagers(), null, null);
-    server =
-        tls.getServerSocketFactory().createServerSocket(0, 1, InetAddress.getLoopbackAddress());
-    address = new InetSocketAddress("localhost", server.getLocalPort());
-    URI uri = URI.create("https://localhost:" + server.getLocalPort());
-    Target target = new Target(List.of(uri), "", uri, identity.getCertificatePEM());
-    reactor = new Reactor(new RunClock(Duration.ZERO), 100, target);
-  }
+  HandshakesTest() throws Exception {}
 
   @Override
   public void opened() {
@@ -58,7 +33,7 @@ class HandshakesTest implements StreamSocket.Listener {
   @Test
   void onlyTheRouteThatHadASessionResumesIt() throws Exception {
     assertThat(List.of(resumes(1), resumes(2), resumes(1))).containsExactly(false, false, true);
-    reactor.handshakes().prepare(address, 2);
+    reactor.handshakes().prepare(server.address, 2);
     assertThat(resumes(2)).isTrue();
     assertThat(List.of(resumes(Handshakes.ONCE), resumes(Handshakes.ONCE))).containsOnly(false);
   }
@@ -70,11 +45,11 @@ class HandshakesTest implements StreamSocket.Listener {
       Thread.onSpinWait();
     }
     opened = false;
-    StreamSocket socket = StreamSocket.open(reactor, address, route, "", 0, this);
+    StreamSocket socket = StreamSocket.open(reactor, server.address, route, "", 0, this);
     var accepted =
         new FutureTask<>(
             () -> {
-              SSLSocket peer = (SSLSocket) server.accept();
+              SSLSocket peer = (SSLSocket) server.socket.accept();
               peer.getOutputStream().write("HTTP/1.1 101 OK\r\n\r\n".getBytes(US_ASCII));
               return peer;
             });

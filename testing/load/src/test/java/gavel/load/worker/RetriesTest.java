@@ -29,7 +29,7 @@ import org.junit.jupiter.api.Timeout;
 class RetriesTest {
   private static final URI UNUSED = URI.create("http://localhost");
 
-  private final Workload workload =
+  static final Workload WORKLOAD =
       new Workload(
           new Plan(
               Scenario.HOT_LOT,
@@ -53,7 +53,7 @@ class RetriesTest {
       new Reactor(new RunClock(Duration.ZERO), 100, new Target(List.of(UNUSED), "", UNUSED, ""));
   private final List<Sending> sent = new ArrayList<>();
   private final Network network =
-      new Network(reactor, List.of(), new Messages(workload, reactor), new SplittableRandom(1));
+      new Network(reactor, List.of(), new Messages(WORKLOAD, reactor), new SplittableRandom(1));
 
   RetriesTest() throws IOException {}
 
@@ -102,9 +102,9 @@ class RetriesTest {
     return List.copyOf(sent);
   }
 
-  private Sending sending(int id, int bidder) {
+  static Sending sending(int id, int bidder) {
     PlannedBid bid = new PlannedBid(id, bidder, 0, 1, false, 0, PlannedBid.Mishap.NONE, 0);
     Request request = new Request(Request.Purpose.FIRST, 0, List.of());
-    return new Sending(new Placed(bid, List.of(request)), request, workload.lots().getFirst(), 0);
+    return new Sending(new Placed(bid, List.of(request)), request, WORKLOAD.lots().getFirst(), 0);
   }
 }
