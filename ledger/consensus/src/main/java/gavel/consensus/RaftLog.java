@@ -273,7 +273,7 @@ final class RaftLog {
     if (resetUnsaved) {
       save.setReset(base);
     }
-    save.addAllEntries(range(handedToDisk, lastIndex()));
+    save.addAllEntries(range(handedToDisk, lastIndex())).setCommit(commit);
     resetUnsaved = false;
     handedToDisk = lastIndex();
     syncing.put(saveId, lastIndex());
@@ -292,6 +292,7 @@ final class RaftLog {
     check(!hasSpilledAfter(index), "a checkpoint has every command");
     return Save.newBuilder()
         .setCheckpoint(positionAt(index))
+        .setCommit(commit)
         .addAllEntries(range(index, lastIndex()));
   }
 

@@ -59,6 +59,7 @@ final class RaftState {
     self = settings.self();
     log = saved.log;
     log.open(applied);
+    log.commitThrough(saved.commit);
     output = new RaftOutput(log);
     state = saved.hardState;
     if (saved.distrusted) {

@@ -16,6 +16,7 @@ public final class SavedState {
   HardState hardState = HardState.getDefaultInstance();
   Membership founders = Membership.getDefaultInstance();
   boolean distrusted;
+  long commit;
 
   private SavedState() {}
 
@@ -75,6 +76,7 @@ public final class SavedState {
       log.truncateAfter(save.getEntries(0).getIndex() - 1);
       save.getEntriesList().forEach(log::add);
     }
+    commit = save.getCommit();
   }
 
   /** Lets go of an entry's command, which the host keeps off the heap and can read back. */

@@ -10,6 +10,7 @@ import gavel.protocol.raft.Entry;
 import gavel.protocol.raft.RaftMessage;
 import gavel.protocol.raft.Save;
 import java.util.List;
+import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
 class ReplicationTest {
@@ -33,6 +34,21 @@ class ReplicationTest {
 
     assertThat(group.raft("A").commitIndex()).isEqualTo(index);
     assertThat(group.raft("A").appliedIndex()).isEqualTo(index - 1);
+  }
+
+  @Test
+  void aReplicaThatStartsAppliesWhatItKnewToBeCommittedWithNoLeader() {
+    long committed = group.propose("A", "committed");
+    group.cut("A", "BC");
+    group.propose("A", "never committed");
+    SavedState saved = group.machine("A").saved();
+    saved.distrust();
+
+    var settings = new RaftSettings("A", 1, ELECTION_TICKS, 1, 64, 4);
+    var raft = new Raft(settings, saved, saved.baseIndex(), new SplittableRandom(0));
+
+    assertThat(raft.poll().committed()).last().extracting(Entry::getIndex).isEqualTo(committed);
+    assertThat(raft.lastIndex()).isEqualTo(committed + 1);
   }
 
   @Test
