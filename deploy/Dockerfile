@@ -9,7 +9,7 @@ COPY gavel ./
 COPY lib lib
 COPY jvm/*.args jvm/java.security jvm/
 # The cache names the jars' times, and tools that make an image reproducible leave time zero alone.
-RUN chmod -R a+rX . && touch -d @0 lib/*.jar && ./gavel prepare
+RUN chmod -R a+rX . && touch -d @0 lib/*.jar lib/s3/*.jar && ./gavel prepare
 
 FROM $BASE
 COPY --from=prepared /opt/gavel /opt/gavel
