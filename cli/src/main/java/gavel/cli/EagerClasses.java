@@ -22,6 +22,9 @@ import org.slf4j.LoggerFactory;
  * server's own did, and adds no new way for them to deadlock.
  */
 final class EagerClasses {
+  /** The launcher sets this property if the server has been prepared. */
+  private static final String LIST = "gavel.classes";
+
   /** A line of the JVM's log. The names of generated classes do not match. */
   private static final Pattern INITIALISED = Pattern.compile("Initializing '([\\w/$]+)'");
 
@@ -41,11 +44,15 @@ final class EagerClasses {
     Files.write(list, matcher.results().map(each -> each.group(1).replace('/', '.')).toList());
   }
 
+  static boolean areRecorded() {
+    return System.getProperty(LIST) != null;
+  }
+
   /** Returns at once. */
   static void initialiseInSpareTime() {
-    String list = System.getProperty("gavel.classes");
-    if (list != null) {
-      Thread.ofPlatform().name("warm-up").daemon().start(() -> initialise(Path.of(list)));
+    if (areRecorded()) {
+      Path list = Path.of(System.getProperty(LIST));
+      Thread.ofPlatform().name("warm-up").daemon().start(() -> initialise(list));
     }
   }
 

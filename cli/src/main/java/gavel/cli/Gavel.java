@@ -13,6 +13,7 @@ import gavel.cli.operator.RestoreCommand;
 import gavel.cli.operator.StatusCommand;
 import gavel.cli.operator.VouchCommand;
 import gavel.load.LoadCommand;
+import gavel.storage.LedgerProcess;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
@@ -75,6 +76,10 @@ public final class Gavel {
 
   public static void main(String[] args) {
     Tether.watch();
+    // Reading the options takes 0.3 s. With no cache, loading would cost more than it saves.
+    if (args.length > 0 && args[0].equals("ledger") && EagerClasses.areRecorded()) {
+      LedgerProcess.preloadCode();
+    }
     System.exit(run(args));
   }
 

@@ -196,7 +196,7 @@ final class LedgerCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    LedgerProcess.preload(listen);
+    LedgerProcess.preloadDatabase();
     EagerClasses.initialiseInSpareTime();
     Secrets secrets = node.secrets();
     var networks = new HouseNetworks(houseNetworks);

@@ -18,7 +18,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.FutureTask;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -73,12 +72,9 @@ public final class NettyNetwork implements Network, AutoCloseable {
     threads.add(new LinkThread(new NettyNetwork(other, self), inbox));
   }
 
-  /** Loads in the background what {@link #listen} will need for this address. */
-  public static void preload(InetSocketAddress address) {
-    if (!address.isUnresolved() && !isPlain(address.getAddress())) {
-      // Any failure happens again in listen, which reports it.
-      Thread.startVirtualThread(new FutureTask<>(Tls::listener));
-    }
+  /** Makes what links beyond loopback will need, which takes about 0.3 s. */
+  public static List<SslContext> preloadTls() throws IOException {
+    return List.of(Tls.listener(), Tls.dialer());
   }
 
   /** Call on the loop. */

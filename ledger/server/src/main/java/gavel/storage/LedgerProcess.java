@@ -1,28 +1,29 @@
 package gavel.storage;
 
+import com.github.luben.zstd.Zstd;
 import gavel.ledger.LedgerNode;
 import gavel.ports.HouseCalls;
 import gavel.ports.SettlementSink;
+import gavel.protocol.disk.WalBatch;
+import gavel.protocol.wire.Envelope;
 import gavel.transport.NettyNetwork;
 import java.io.IOException;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.ValueLayout;
-import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
-import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** A ledger node that has a process to itself. Any failure stops the process at once. */
 public final class LedgerProcess implements AutoCloseable {
-  private static final Logger LOG = LoggerFactory.getLogger(LedgerProcess.class);
-
   /** EX_SOFTWARE. */
   private static final int FAILED = 70;
 
@@ -50,16 +51,32 @@ public final class LedgerProcess implements AutoCloseable {
     return DataFolder.isMarkedDamaged(dataDir);
   }
 
-  /** Starts loading the libraries that {@link #start} would otherwise wait for. */
-  public static void preload(InetSocketAddress listen) {
-    NettyNetwork.preload(listen);
-    // Any failure happens again in start, which reports it.
-    Thread.startVirtualThread(
-        new FutureTask<>(
-            () -> {
-              RocksDatabase.loadLibrary();
-              return null;
-            }));
+  /**
+   * Sets spare cores to load what takes a start longest. Any failure happens again where the thing
+   * is used, which reports it.
+   */
+  public static void preloadCode() {
+    inBackground(NettyNetwork::preloadTls);
+    inBackground(() -> Zstd.compress(new byte[1]));
+    inBackground(
+        () ->
+            List.of(
+                LoggerFactory.getILoggerFactory(),
+                WalBatch.getDescriptor(),
+                Envelope.getDescriptor()));
+  }
+
+  /** Likewise, but only once the options are known to be good, since an exit could crash in it. */
+  public static void preloadDatabase() {
+    inBackground(
+        () -> {
+          RocksDatabase.loadLibrary();
+          return null;
+        });
+  }
+
+  private static void inBackground(Callable<?> task) {
+    Thread.ofPlatform().name("preload").daemon().start(new FutureTask<>(task));
   }
 
   /** From now on, tells the node each second how its cores were used, and this whether fully. */
@@ -92,7 +109,8 @@ public final class LedgerProcess implements AutoCloseable {
   /** Halting loses nothing that was promised, and carrying on after a failed sync might. */
   static void halt(Throwable failure) {
     try {
-      LOG.error("stopping: {}", failure.getMessage(), failure);
+      LoggerFactory.getLogger(LedgerProcess.class)
+          .error("stopping: {}", failure.getMessage(), failure);
     } finally {
       exitAtOnce();
     }

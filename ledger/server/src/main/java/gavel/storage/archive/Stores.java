@@ -1,6 +1,5 @@
 package gavel.storage.archive;
 
-import com.github.luben.zstd.Zstd;
 import gavel.files.Draft;
 import gavel.ledger.archive.ColdStore;
 import gavel.ports.Deadlines;
@@ -46,12 +45,11 @@ public final class Stores {
 
   /**
    * The same, for a ledger, which may have to read the store before it can serve. Meanwhile this
-   * loads the libraries, and makes the first request, which finds credentials and connects.
+   * makes a first request, which loads the client, finds credentials and connects.
    */
   public static ObjectStore openAndPreload(String url, List<String> secrets) throws IOException {
-    // Any failure happens again in the ledger's own calls, which report it.
-    SideBySide.THREADS.submit(() -> Zstd.compress(new byte[1]));
     ObjectStore store = open(url, secrets);
+    // Any failure happens again in the ledger's own calls, which report it.
     SideBySide.THREADS.submit(() -> store.list("clusters/", "", 1));
     return store;
   }
