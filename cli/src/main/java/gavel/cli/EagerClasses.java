@@ -31,8 +31,11 @@ final class EagerClasses {
   /** These bring the quick compiler a few hundred methods. */
   private static final int CLASSES_A_STEP = 200;
 
-  private static final long GLANCE_NANOS = 25_000_000;
-  private static final long REST_NANOS = 200_000_000;
+  /** A server that uses less of a core than this has time to spare. */
+  private static final double SPARE = 0.2;
+
+  /** Long enough that a throttled machine's pause is not taken for a lull. */
+  private static final long REST_NANOS = 500_000_000;
 
   /** A crowd has returned by then, and a server that is always busy must not stay slow. */
   private static final long GIVES_WAY_NANOS = 30_000_000_000L;
@@ -63,12 +66,14 @@ final class EagerClasses {
     compilers.lowerOptimising();
     try {
       List<String> names = Files.readAllLines(list);
+      var load = new OwnLoad();
+      LockSupport.parkNanos(REST_NANOS);
       for (int i = 0; i < names.size(); i++) {
         if (i % CLASSES_A_STEP == 0) {
-          while (System.nanoTime() - began < GIVES_WAY_NANOS && isBusy()) {
+          compilers.awaitQuick();
+          while (System.nanoTime() - began < GIVES_WAY_NANOS && load.sinceLastAsked() > SPARE) {
             LockSupport.parkNanos(REST_NANOS);
           }
-          compilers.awaitQuick();
         }
         initialise(names.get(i));
       }
@@ -78,25 +83,34 @@ final class EagerClasses {
     }
   }
 
-  /** Whether the server's own threads use over a third of a core just now. */
-  private static boolean isBusy() {
-    long before = cpuNanos();
-    LockSupport.parkNanos(GLANCE_NANOS);
-    return cpuNanos() - before > GLANCE_NANOS / 3;
-  }
-
-  /** The compilers' threads are hidden from this count. */
-  private static long cpuNanos() {
-    var threads = ManagementFactory.getThreadMXBean();
-    return LongStream.of(threads.getAllThreadIds()).map(threads::getThreadCpuTime).sum();
-  }
-
   private static void initialise(String name) {
     try {
       Class.forName(name);
     } catch (ClassNotFoundException | LinkageError e) {
       // A library made it, or tried it and did without.
       LoggerFactory.getLogger(EagerClasses.class).debug("skipped {}: {}", name, e.toString());
+    }
+  }
+
+  /** What the server's other threads use. The JVM hides its compilers from this count. */
+  private static final class OwnLoad {
+    private long askedAt = System.nanoTime();
+    private long used = cpuNanos();
+
+    /** In cores. */
+    double sinceLastAsked() {
+      long before = used;
+      long since = askedAt;
+      used = cpuNanos();
+      askedAt = System.nanoTime();
+      // A thread that ends takes its time out of the count.
+      return (double) Math.abs(used - before) / (askedAt - since);
+    }
+
+    private static long cpuNanos() {
+      var threads = ManagementFactory.getThreadMXBean();
+      long all = LongStream.of(threads.getAllThreadIds()).map(threads::getThreadCpuTime).sum();
+      return all - threads.getCurrentThreadCpuTime();
     }
   }
 }
