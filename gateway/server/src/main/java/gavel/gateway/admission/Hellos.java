@@ -9,7 +9,8 @@ import java.util.Arrays;
 /**
  * Guesses from a TLS hello what its connection is for. Chromium offers only HTTP/1.1 when it opens
  * a stream, and HTTP/2 as well for a request. Many programs offer only HTTP/1.1 for both, but
- * unlike browsers they take no compressed certificates. A wrong guess only changes a place in line.
+ * unlike browsers they take no compressed certificates, or offer encrypt-then-MAC as OpenSSL does.
+ * A wrong guess only changes a place in line.
  */
 final class Hellos {
   private static final int PROXY_HEAD_BYTES = 16;
@@ -20,6 +21,7 @@ final class Hellos {
   private static final int FIXED_BYTES = 4 + 2 + 32;
 
   private static final int PROTOCOLS = 16;
+  private static final int ENCRYPT_THEN_MAC = 22;
   private static final int COMPRESSION = 27;
   private static final byte[] ONLY_HTTP_1 = "\0\t\bhttp/1.1".getBytes(US_ASCII);
 
@@ -48,6 +50,9 @@ final class Hellos {
         int type = hello.getChar();
         int length = hello.getChar();
         int to = skip(hello, length).position();
+        if (type == ENCRYPT_THEN_MAC) {
+          return false;
+        }
         compresses |= type == COMPRESSION;
         onlyHttp1 |=
             type == PROTOCOLS

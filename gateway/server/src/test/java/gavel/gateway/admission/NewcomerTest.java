@@ -103,6 +103,15 @@ class NewcomerTest implements Loop, Inlet.Reader {
     assertThat(channel.pipeline().first()).isSameAs(inlet);
   }
 
+  /** OpenSSL 3.2 takes compressed certificates, as a browser does. */
+  @Test
+  void aProgramIsKnownByEncryptThenMac() throws IOException {
+    String stream = HexFormat.of().formatHex(hello("chromium-stream"));
+    String extendedMasterSecret = "00170000";
+    byte[] program = HexFormat.of().parseHex(stream.replace(extendedMasterSecret, "00160000"));
+    assertThat(Hellos.opensAPagesStream(program)).isFalse();
+  }
+
   @Test
   void aDamagedHelloIsOnlyPutInALine() throws IOException {
     var random = new Random(1);
