@@ -71,6 +71,17 @@ A review asks which of the sales that a lane names are this shard's. Three in fo
 
 The second can delay a lane's second question by 10 ms, within the 80 that it has. The simulator's tests of closes, leases, hammers and distance pass unchanged.
 
+## At full size
+
+Each row is one run, on its own machines. The second has only the single look-up and the sums from this entry, with a recording that includes TLS and a store, and other changes to the servers in front.
+
+| ms | Stamp to receipt, p50 | p99 | Tap to receipt of accepted bids, p99 | Of all bids | Closes, p99 | The owner's thread runs, waits |
+|---|---|---|---|---|---|---|
+| Before | 36 | 82 | 100 | 121 | 100 | 74%, 20% |
+| Part of the way | 22 | 64 | 77 | 734 | 480 | 65%, 21% |
+
+The slow receipts and closes of the second run were not traced.
+
 ## What stands in the way
 
 The rest of the profile is flat. On the owner, applying takes a quarter of the thread, answering retries a tenth, bidders' reads of their own bids a tenth, and the packets to and from its peers an eighth. About half of it runs in the quick compiler's code.
