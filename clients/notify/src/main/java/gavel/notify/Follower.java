@@ -189,13 +189,17 @@ final class Follower {
     }
   }
 
-  /** Whoever comes to a lot in its last minutes needs no reminder. */
+  /**
+   * Whoever comes to a lot in its last minutes needs no reminder. A watch may come during a pause,
+   * when the event's end is out of date, so the judge decides on those.
+   */
   private void follow(Event event, JsonNode state, String bidder, Interest how)
       throws SQLException {
     String lot = state.path("lot").asString("");
     outbox.addInterest(event.sale, lot, bidder, how);
     long end = Judge.time(state, "ends_at");
-    if (end - Judge.SOON_MS > event.at && end > outbox.since) {
+    boolean mayBePaused = how == Interest.WATCH && end != 0 && event.at >= outbox.since;
+    if (mayBePaused || (end - Judge.SOON_MS > event.at && end > outbox.since)) {
       outbox.add(event.sale, lot, bidder, Kind.CLOSING_SOON, "", event.at, end - Judge.SOON_MS);
     }
   }

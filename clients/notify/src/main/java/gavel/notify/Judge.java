@@ -59,7 +59,7 @@ final class Judge {
     return switch (key.kind()) {
       case APPROVED -> isApproved(registration(key)) ? draft.approved() : DROP;
       case OUTBID -> outbid(key, draft);
-      case CLOSING_SOON -> closingSoon(entry(key.sale(), key.lot()), draft);
+      case CLOSING_SOON -> closingSoon(entry(key.sale(), key.lot()), notice.at(), draft);
       case COMING_UP -> {
         JsonNode lot = entry(key.sale(), key.lot());
         yield takesBids(lot) ? draft.comingUp(lot) : DROP;
@@ -104,7 +104,7 @@ final class Judge {
   }
 
   /** A pause or an outage moves an end with no event of the lot's. */
-  private Verdict closingSoon(JsonNode lot, Wording.Draft draft) {
+  private Verdict closingSoon(JsonNode lot, long cameAt, Wording.Draft draft) {
     long now = clock.millis();
     long due = time(lot, "ends_at") - SOON_MS;
     if (!takesBids(lot)) {
@@ -112,6 +112,9 @@ final class Judge {
     }
     if (lot.has("paused_at")) {
       return new Verdict.Later(now + LET_BE_MS);
+    }
+    if (cameAt >= due) {
+      return DROP;
     }
     return due > now ? new Verdict.Later(due) : draft.closingSoon(lot);
   }

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param cause the id of the first event that called for it, or "" if it can be sent only once
  * @param latest the id of the last such event
- * @param at that event's time
+ * @param at that event's time, or for a reminder when its bidder first came to the lot
  */
 record Notice(Key key, String cause, String latest, long at, int attempts, @Nullable Told told) {
   /** Its bidder may have only moments to answer it. */

@@ -170,7 +170,7 @@ final class Outbox implements AutoCloseable {
     for (Channel channel : channels) {
       db.update(
           "INSERT INTO notices VALUES (?1, ?2, ?3, ?4, ?5, ?6, ?6, ?7, ?8, 0)"
-              + " ON CONFLICT DO UPDATE SET latest = ?6, at = ?7",
+              + " ON CONFLICT DO UPDATE SET latest = ?6, at = ?7 WHERE kind != 'CLOSING_SOON'",
           with(new Notice.Key(sale, lot, bidder, kind, channel), cause, at, due));
     }
   }

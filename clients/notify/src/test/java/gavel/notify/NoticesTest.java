@@ -19,7 +19,6 @@ import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
@@ -78,8 +77,8 @@ class NoticesTest implements Api, Courier {
 
   @Test
   void anOutbidNoticeGoesAheadOfAnyNumberOfOthers() throws Exception {
-    isOpen("ben");
     String end = "'ends_at':'" + now.plusSeconds(1000) + "'";
+    lotIs("'price':5,'leader':'ben'," + end);
     happen(
         IntStream.range(0, 3000)
             .mapToObj(n -> event("watched", "'bidder':'w" + n + "'," + end))
@@ -132,10 +131,22 @@ class NoticesTest implements Api, Courier {
 
   /** The event has the end from before the pause, however much time the stopped clock shows. */
   @Test
-  @Tag("known-limit")
-  void whoeverWatchesLateInAPauseGetsNoReminder() throws Exception {
-    happen(event("watched", "'bidder':'ben','ends_at':'" + now.plusSeconds(60) + "'"));
+  void whoeverWatchesDuringAPauseIsRemindedByTheEndThatFollowsIt() throws Exception {
+    String oldEnd = "'ends_at':'" + now.plusSeconds(60) + "'";
+    lotIs(oldEnd + ",'paused_at':'" + now.minusSeconds(1200) + "'");
+    happen(event("watched", "'bidder':'ben'," + oldEnd));
+    assertThat(send(1)).isEmpty();
+
+    String end = "'ends_at':'" + now.plusSeconds(1260) + "'";
+    lotIs(end);
+    now = now.plusSeconds(400);
+    happen(event("watched", "'bidder':'ben'," + end), event("watched", "'bidder':'cy'," + end));
+    assertThat(send(2)).containsExactly("ben closing_soon");
     assertThat(waiting()).isEmpty();
+  }
+
+  private void lotIs(String more) {
+    answers.put(LOT, "{'lot':'1','title':'Jug','status':'open'," + more + "}");
   }
 
   @Test
