@@ -20,11 +20,17 @@ import org.jspecify.annotations.Nullable;
 /**
  * A picture's samples, which are scaled as if they were sRGB, and the space that they are really
  * in. Converting only the scaled copy saves most of the work.
+ *
+ * @param fromBareInks whether they were decoded from CMYK with no profile
  */
-record Colours(BufferedImage samples, ColorSpace space) {
+record Colours(BufferedImage samples, ColorSpace space, boolean fromBareInks) {
   private static final ColorSpace SRGB = ColorSpace.getInstance(ColorSpace.CS_sRGB);
   private static final String PNG_METADATA = "javax_imageio_png_1.0";
   private static final int MAX_PROFILE_BYTES = 8 << 20;
+
+  private Colours(BufferedImage samples, ColorSpace space) {
+    this(samples, space, false);
+  }
 
   /** Java's PNG decoder ignores a profile, and leaves it in the metadata. */
   static boolean needsMetadata(ImageReader reader) throws IOException {
@@ -60,12 +66,20 @@ record Colours(BufferedImage samples, ColorSpace space) {
       return new Colours(asSrgb(model, rgba), SRGB);
     }
     ColorSpace named = spaceOfPng(reader);
-    return new Colours(image, named == null ? SRGB : named);
+    return new Colours(image, named == null ? SRGB : named, hasBareInks(reader));
+  }
+
+  private static boolean hasBareInks(ImageReader reader) throws IOException {
+    ImageTypeSpecifier raw = reader.getRawImageType(0);
+    ColorSpace space = raw == null ? SRGB : raw.getColorModel().getColorSpace();
+    return space.getType() == ColorSpace.TYPE_CMYK && !(space instanceof ICC_ColorSpace);
   }
 
   /** Converts an opaque copy of the samples, in place. */
   BufferedImage toSrgb(BufferedImage copy) {
-    if (!space.isCS_sRGB()) {
+    if (fromBareInks) {
+      Inks.correct(copy.getRaster());
+    } else if (!space.isCS_sRGB()) {
       new ColorConvertOp(space, SRGB, null).filter(copy.getRaster(), copy.getRaster());
     }
     return copy;

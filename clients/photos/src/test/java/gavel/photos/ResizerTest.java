@@ -26,7 +26,6 @@ import java.util.zip.DeflaterOutputStream;
 import javax.imageio.IIOImage;
 import javax.imageio.ImageIO;
 import javax.imageio.ImageTypeSpecifier;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -121,11 +120,14 @@ class ResizerTest {
     assertRed(decode(copies(cmyk(0, 255, 255)).getFirst()), 9, 9);
   }
 
-  /** An open bug: no press can print a screen's cyan, which has as much green as blue. */
+  /** No press can print a screen's cyan, which has as much green as blue. */
   @Test
-  @Tag("known-limit")
-  void cmykWithNoProfileIsStillTooVivid() throws IOException {
-    assertThat(colourOf(cmyk(255, 0, 0)).getGreen()).isGreaterThan(240);
+  void cmykWithNoProfileIsNoMoreVividThanInk() throws IOException {
+    Color cyan = colourOf(cmyk(255, 0, 0));
+    assertThat(cyan.getGreen()).isBetween(160, 190);
+    assertThat(cyan.getBlue()).isBetween(225, 250);
+    Color grey = colourOf(cmyk(128, 128, 128));
+    assertThat(grey.getRed() - grey.getBlue()).isBetween(-6, 6);
   }
 
   @Test
