@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { fits, press, sees } from "./browser.js";
 import { liveSale } from "./live-sale.js";
-import { advance } from "./timing.js";
+import { advance, until } from "./timing.js";
 
 /** @import { Page } from "playwright-core" */
 /** @import { World } from "./pages.test.js" */
@@ -101,5 +101,22 @@ export const AIDS = {
     await sees(clerk, ".block .badge", "On the block");
     await type(clerk, "hn");
     await sees(auctioneer, ".block h2", "Jug 3");
+  },
+
+  async "a message replaces none that its clerk has not seen"(world) {
+    const { staff } = world.cluster;
+    const sale = await liveSale(world, "two-messages");
+    const clerk = await sale.console();
+    await type(clerk, "d");
+    await clerk.getByRole("textbox", { name: "Message" }).fill("Lunch is at one");
+    await staff.write("POST", `${sale.api}/message`, {
+      text: "Leave by the north door",
+      to: "room",
+    });
+    await press(clerk, "Show");
+    await sees(clerk, "dialog", "The room sees: Leave by the north door");
+    assert.equal((await staff.get(sale.api)).room_message, "Leave by the north door");
+    await press(clerk, "Show");
+    await until(async () => (await staff.get(sale.api)).room_message === "Lunch is at one");
   },
 };

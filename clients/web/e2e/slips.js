@@ -78,6 +78,21 @@ export const SLIPS = {
     assert.equal((await state(1)).price, 12_000);
   },
 
+  async "a run of taps for one lot bids on the next only after a question"(world) {
+    const { page, bidUpTo, rostrum, state } = await atTheButton(world, "run-of-taps");
+    await tap(page, "Bid £100");
+    await sees(page, ".answer", "is saved");
+    await bidUpTo("b", 1, 500);
+    await rostrum(1, "hammer");
+    await rostrum(2, "open");
+    await sees(page, ".tap", "Bid £100");
+    await drawn(page);
+    await advance(page, 1100);
+    await press(page, "Bid £100");
+    await sees(page, "dialog", "Confirm");
+    assert.equal((await state(2)).bids, 0);
+  },
+
   async "an Enter that is held on Cancel places no bid"(world) {
     const { page, nothingSent } = await atTheButton(world, "cancel-held");
     await press(page, "Bid £100");

@@ -54,3 +54,22 @@ export class Offer {
     return !press.isRepeat && press.at - this.#since >= REACTION_MS;
   }
 }
+
+/** Someone who taps this often for one lot may not notice that the next has taken its place. */
+const RUN_MS = 3000;
+
+/** The taps on a button that follows a sale from lot to lot. */
+export class RunOfTaps {
+  /** @type {{lot: string | undefined, at: number} | undefined} */
+  #last;
+
+  /**
+   * Notes a tap, and returns whether it goes on with a run that was for another lot.
+   * @param {string | undefined} lot
+   */
+  tap(lot) {
+    const last = this.#last;
+    this.#last = { lot, at: performance.now() };
+    return last !== undefined && last.lot !== lot && this.#last.at - last.at < RUN_MS;
+  }
+}

@@ -16,7 +16,7 @@ import { bidList } from "./bid-list.js";
 import { askToCancel } from "./cancel.js";
 import { confirmBid } from "./confirm.js";
 import { checkMaximum, MaximumForm } from "./maximum.js";
-import { Offer } from "./offer.js";
+import { Offer, RunOfTaps } from "./offer.js";
 import { cover, plate, thumbnails } from "./photographs.js";
 import { star } from "./star.js";
 import { waitingWords } from "./waiting.js";
@@ -82,6 +82,7 @@ export class Panel {
    */
   #shown = null;
   #offer = new Offer();
+  #run = new RunOfTaps();
   /** The notice under which the bidder has confirmed a bid on each lot. @type {Map<string, string | undefined>} */
   #agreed = new Map();
   #room;
@@ -354,13 +355,14 @@ export class Panel {
   }
 
   #bidAsk() {
+    const runsOn = this.#run.tap(this.#shown?.state.lot);
     if (!this.#shown || this.#tap.ariaDisabled === "true") return;
     this.#noteOffer();
     const { state, total, edition } = this.#shown;
     const { sale, lot, ask } = state;
     const outdated = edition === undefined || !this.#room.catalogue.isCurrent(lot);
     // A tap must not cost many times the figure on the button.
-    if (!this.#offer.isTaken || outdated || this.#hidesNotice || state.quantity)
+    if (!this.#offer.isTaken || runsOn || outdated || this.#hidesNotice || state.quantity)
       return this.#confirm(ask, "exact");
     try {
       this.#place({ sale, lot, amount: ask, kind: "exact", total, edition });

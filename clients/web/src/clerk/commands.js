@@ -210,7 +210,7 @@ export class Commands {
 
   /** @param {import("../client/types.js").Sale} sale */
   announce(sale) {
-    const { fields, read } = messageFields(sale);
+    const { fields, read, requireSeen } = messageFields(sale);
     const pause = h("input", { type: "checkbox" });
     const pausing = h(
       "label",
@@ -225,6 +225,8 @@ export class Commands {
       const { text, to } = read();
       if (pause.checked && (to !== "everyone" || !text))
         throw new Error("A pause needs a message for everyone");
+      // A pause must not wait for a read.
+      if (!pause.checked) requireSeen(await this.#http.get(this.#api));
       if (!dialog.open) return;
       const post = () => this.#http.write("POST", `${this.#api}/message`, { text, to });
       if (pause.checked)

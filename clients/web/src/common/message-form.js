@@ -6,7 +6,9 @@ import { field, h, select } from "./dom.js";
  * The fields for a message, which start with the one that is showing.
  * @param {Sale} sale
  */
-export function messageFields({ room_message, bidders_message }) {
+export function messageFields(sale) {
+  const { room_message, bidders_message } = sale;
+  let seen = messagesShowing(sale);
   const value = bidders_message ?? room_message;
   const text = h("input", { maxlength: 200, autocomplete: "off", value });
   const whose = bidders_message ? "bidders" : "room";
@@ -22,6 +24,18 @@ export function messageFields({ room_message, bidders_message }) {
       field("For", to),
     ],
     read: () => ({ text: text.value.trim(), to: to.value }),
+    /**
+     * Throws once for each message that has been put up since the fields were made.
+     * @param {Sale} now
+     */
+    requireSeen: (now) => {
+      const before = seen;
+      seen = messagesShowing(now);
+      if (seen && seen !== before)
+        throw new Error(
+          `The message has changed meanwhile. ${seen}. Press Show again to replace that`,
+        );
+    },
   };
 }
 

@@ -72,8 +72,11 @@ function saleHeading(desk, tab, { eyebrow, title }) {
       .catch((error) => alert(explain(error)))
       .then(redraw);
   const announce = () => {
-    const { fields, read } = messageFields(sale);
-    const send = () => http.write("POST", `${api}/message`, read()).then(redraw);
+    const { fields, read, requireSeen } = messageFields(sale);
+    const send = async () => {
+      requireSeen(await http.get(api));
+      await http.write("POST", `${api}/message`, read()).then(redraw);
+    };
     ask("Show a message", fields, "Show", send);
   };
   const draft = sale.visibility === "draft";
