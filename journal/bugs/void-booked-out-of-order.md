@@ -12,3 +12,6 @@
 I added the last: a recovered `1-R` waits for any lot `1`, which could be a later offer of the same goods. The rule only reads the state, so it needs no format.
 
 **Tests.** `AfterSaleTest.aVoidedReofferIsSentAfterTheOldLotsCancellation` failed before the fix. `aRecoveredVoidOfAReofferAndTheOldLotDoNotWaitForEachOther` failed with the first attempt.
+
+**Narrowed later.** One lost void anywhere in a sale let all of that sale's voids go first, for good. A void now goes first only in a dispute, in a circle, or while its own chain has a lost void or an unlinked offer still to send. `AfterSaleTest.soItIsInASaleWhereARecoveryFoundTheVoidOfOtherGoods` shows that.
+The rest could be ended only by letting a charge pass a lost void that seems to follow it. But staff may have entered those lots again in another order than the lost history's, and books that had the charge without the void could let a second recovery sell the goods twice. An order that costs no money is not worth that, so `thatVoidStillGoesFirst` pins it.

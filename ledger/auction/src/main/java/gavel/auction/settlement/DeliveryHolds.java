@@ -50,9 +50,13 @@ public final class DeliveryHolds {
   private boolean awaitsAnUnlinkedOffer(Settlement pending) {
     String sale = pending.getSale();
     return pending.getOutcome() == LotStatus.SOLD
-        && reoffers.possibleEarlierOffers(sale, pending.getLot()).stream()
-            .anyMatch(id -> pendingSettlements.hasResultOf(sale, id))
+        && hasAnUnlinkedOfferPending(sale, pending.getLot())
         && disputes.refusedOf(sale, pending.getLot()).findAny().isEmpty();
+  }
+
+  private boolean hasAnUnlinkedOfferPending(String sale, String lot) {
+    return reoffers.possibleEarlierOffers(sale, lot).stream()
+        .anyMatch(id -> pendingSettlements.hasResultOf(sale, id));
   }
 
   /**
@@ -150,17 +154,17 @@ public final class DeliveryHolds {
   }
 
   /**
-   * After a recovery or in a dispute, a charge can wait for a later void, so that must not wait.
+   * After a recovery or in a dispute, a charge can wait for a later void, which must then not wait.
+   * A lost void of other goods only delays this one's turn, since that void does not wait.
    */
   private boolean mayAwaitACharge(Settlement pending) {
     String sale = pending.getSale();
     return pending.getOutcome() != LotStatus.VOID
-        || !(lostVoids.hasNoted(sale)
-            || disputes.hold(sale)
+        || !(disputes.hold(sale)
             || reoffers.isCircular(sale, pending.getLot())
             || reoffers.chain(sale, pending.getLot()).stream()
-                .map(id -> reoffers.find(sale, id))
-                .anyMatch(lot -> lot == null || lot.isRecovered()));
+                .anyMatch(
+                    id -> lostVoids.isPending(sale, id) || hasAnUnlinkedOfferPending(sale, id)));
   }
 
   private boolean awaitsACancellation(Settlement pending) {

@@ -78,8 +78,10 @@ public final class LostVoids {
         .anyMatch(lot -> pendingVoid(pending.getSale(), lot) != null);
   }
 
-  boolean hasNoted(String sale) {
-    return !noted(sale).isEmpty();
+  /** Whether the lot is such a void, and is being sent again. */
+  boolean isPending(String sale, String lot) {
+    return !records.findId(Keys.lostVoids(sale).text(lot)).isEmpty()
+        && pendingVoid(sale, lot) != null;
   }
 
   private List<String> noted(String sale) {

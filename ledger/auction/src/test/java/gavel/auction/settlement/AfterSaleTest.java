@@ -26,6 +26,7 @@ import gavel.protocol.auction.Result;
 import gavel.protocol.auction.SaleSummary;
 import gavel.protocol.auction.Settlement;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** Cancellations and after-sales, and that the goods never carry two charges. */
@@ -62,7 +63,36 @@ class AfterSaleTest {
   }
 
   @Test
+  void soItIsInASaleWhereARecoveryFoundTheVoidOfOtherGoods() {
+    Saleroom lost = history();
+    Saleroom room = history();
+    List.of(lost, room).forEach(it -> accepted(it.send(it.staff().setPutLot(lot("jug")))));
+    room.entry(OwnerCommands.booked(books(Histories.reoffer(lost, "jug", "ewer")).getFirst()));
+    accepted(cancel(sell(room, "1", "ann")));
+    accepted(offerAgain(room));
+    Histories.reoffer(room, "1-R", "third");
+
+    room.entry(OwnerCommands.resend(SALE, ""));
+
+    assertThat(books(room))
+        .extracting(it -> it.getLot() + " " + Outcomes.word(it))
+        .containsSubsequence("jug void", "1 sold", "1 cancelled", "1-R void");
+  }
+
+  @Test
   void aRecoveredVoidOfAReofferAndTheOldLotDoNotWaitForEachOther() {
+    assertThat(resentBesideALostVoid())
+        .containsExactlyInAnyOrder("1 sold", "1 cancelled", "1-R void");
+  }
+
+  /** An open bug: the old lot's charge waits for any lost void, which must therefore go first. */
+  @Test
+  @Tag("known-limit")
+  void thatVoidStillGoesFirst() {
+    assertThat(resentBesideALostVoid()).startsWith("1-R void");
+  }
+
+  private static List<String> resentBesideALostVoid() {
     Saleroom lost = history();
     Saleroom room = history();
     for (Saleroom each : List.of(lost, room)) {
@@ -74,9 +104,7 @@ class AfterSaleTest {
 
     room.entry(OwnerCommands.resend(SALE, ""));
 
-    assertThat(books(room))
-        .extracting(it -> it.getLot() + " " + Outcomes.word(it))
-        .containsExactlyInAnyOrder("1 sold", "1 cancelled", "1-R void");
+    return books(room).stream().map(it -> it.getLot() + " " + Outcomes.word(it)).toList();
   }
 
   @Test
