@@ -8,6 +8,6 @@
 
 **Fix.** It now holds a signed invitation, which a press exchanges for the token. The use is saved among the house's profiles, as an empty one under the invitation's random id. That save already gives the first key its answer again and refuses any other, so no format changes. The directory could have kept it, but every node would then hold each one for ever.
 
-**Cost.** The profiles' shard must be up, and a closed tab needs a new invitation. Each use counts 1 KB toward the house's share of a disk. A recovery that loses the use lets the link work once more. A token that a house puts in `#token=` itself still stays in the history.
+**Cost.** The profiles' shard must be up, and a closed tab needs a new invitation. Each use counts 1 KB toward the house's share of a disk. A recovery could lose the use, so [it ends every earlier invitation](invitation-outlived-a-recovery.md). A token that a house puts in `#token=` itself still stays in the history.
 
 **Tests.** `InvitationApiTest`, and the invitation in `clients/web/e2e/sign-up.test.js`.

@@ -93,6 +93,19 @@ class RevocationIT {
     }
   }
 
+  @Test
+  void aKeyThatKeptRevokedBiddersCannotForgetThem() throws Exception {
+    String gateway = cluster.gateways().getFirst();
+    for (boolean forget : new boolean[] {false, true}) {
+      var admin = new ApiClient(gateway, adminOf("east")).keyed("everyone");
+      var everyone = Map.of("everyone", true, "forget_bidders", forget);
+      var answer =
+          PatientApi.first(
+              () -> admin.sendJson("POST", "/v1/revocations", everyone), it -> it.status() < 500);
+      assertThat(answer.status()).isEqualTo(forget ? 422 : 200);
+    }
+  }
+
   private String adminOf(String house) throws Exception {
     return gavel("token", "dee", "--role=admin", "--house", house, "--dir", dir)
         .succeeded()

@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.mapping;
 
 import gavel.directory.Shards;
+import gavel.protocol.ProfilePlaces;
 import gavel.protocol.directory.SalePlacement;
 import java.io.PrintWriter;
 import java.time.Instant;
@@ -32,6 +33,7 @@ final class LossReport {
   static void printSales(Set<Integer> shards, Collection<SalePlacement> sales, PrintWriter out) {
     sales.stream()
         .filter(sale -> shards.contains(sale.getShard()) && !sale.getFinished())
+        .filter(sale -> !ProfilePlaces.isOne(sale.getSale()))
         .collect(
             groupingBy(
                 SalePlacement::getShard,

@@ -8,6 +8,7 @@ import gavel.auction.bidding.Outcome;
 import gavel.auction.catalogue.CatalogueEdits;
 import gavel.auction.catalogue.Installer;
 import gavel.auction.house.HouseDesk;
+import gavel.auction.query.LongPages;
 import gavel.auction.query.Queries;
 import gavel.auction.settlement.Comparison;
 import gavel.auction.settlement.DeliveryHolds;
@@ -28,6 +29,7 @@ import gavel.auction.state.RetiredSale;
 import gavel.auction.state.Sale;
 import gavel.auction.state.SaleListener;
 import gavel.auction.state.SaleTimes;
+import gavel.auction.state.ScratchStore;
 import gavel.auction.state.Shard;
 import gavel.auction.state.Strikes;
 import gavel.auction.state.Timers;
@@ -52,6 +54,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -109,6 +112,7 @@ public final class AuctionMachine implements StateMachine {
 
   private final FlatBids flat = new FlatBids();
   private final Listener listener;
+  private final Supplier<AuctionMachine> scratchCopy;
   private final WorkingSet workingSet;
   private final Shard shard;
   private final Timers timers;
@@ -132,6 +136,10 @@ public final class AuctionMachine implements StateMachine {
   /** Machines that share a cache must run on one thread. */
   public AuctionMachine(Store store, Packs packs, Listener listener, Cache cache) {
     this.listener = listener;
+    scratchCopy =
+        () ->
+            new AuctionMachine(
+                new ScratchStore(store), packs, Listener.NONE, new Cache(Cache.DEFAULT_BYTES));
     workingSet = new WorkingSet(store, packs, cache);
     shard = workingSet.shard;
     timers = new Timers(workingSet);
@@ -272,7 +280,15 @@ public final class AuctionMachine implements StateMachine {
     } catch (InvalidProtocolBufferException _) {
       return Code.INVALID.result("the query cannot be decoded").toByteString();
     }
+    if (asked.getRehearsal().hasClientBids()) {
+      return rehearse(asked.getRehearsal());
+    }
     return past().read(() -> answer(asked).toByteString()).orElse(PACK_MISSING);
+  }
+
+  /** The store must have every row, as it has for the machine of a {@link LongPages long read}. */
+  private ByteString rehearse(Command bids) {
+    return scratchCopy.get().apply(0, shard.now(), List.of(bids.toByteString())).getFirst();
   }
 
   private Result answer(Query query) {

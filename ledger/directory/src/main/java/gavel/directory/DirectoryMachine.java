@@ -5,6 +5,7 @@ import gavel.ports.Release;
 import gavel.ports.Results;
 import gavel.ports.StateMachine;
 import gavel.ports.Store;
+import gavel.protocol.ProfilePlaces;
 import gavel.protocol.directory.ArchivePolicy;
 import gavel.protocol.directory.Change;
 import gavel.protocol.directory.Drain;
@@ -87,6 +88,7 @@ public final class DirectoryMachine implements StateMachine {
         case ADMIT -> admit(change.getAdmit());
         case SET_HOME -> setHome(change.getSetHome());
         case RESTORE_HOME -> records.write(Fact.newBuilder().setHome(change.getRestoreHome()));
+        case BIND -> bind(change.getBind());
         case BODY_NOT_SET -> {}
       }
     }
@@ -276,6 +278,13 @@ public final class DirectoryMachine implements StateMachine {
     }
   }
 
+  private void bind(Change.Assign assign) {
+    ShardRecord shard = records.shard(assign.getShard());
+    if (shard != null && shard.getHomeCount() == 0) {
+      write(Residence.bind(shard, assign.getHomeList()));
+    }
+  }
+
   private void setHome(HouseHome home) {
     if (!home.equals(records.home(home.getHouse())) && residence.holdsAllOf(home)) {
       residence
@@ -302,6 +311,9 @@ public final class DirectoryMachine implements StateMachine {
         var shard = counted.computeIfAbsent(sale.getShard(), _ -> known.toBuilder());
         boolean sole = shard.getSales() == 0 || shard.getSoleHouse().equals(sale.getHouse());
         shard.setSales(shard.getSales() + 1);
+        if (ProfilePlaces.isOne(sale.getSale()) && records.rules().tellsWhatIsNoSale()) {
+          shard.setProfilePlaces(shard.getProfilePlaces() + 1);
+        }
         shard.setSoleHouse(sole && sale.getClaimantsCount() == 0 ? sale.getHouse() : "");
         placed.add(sale);
       }
@@ -315,9 +327,8 @@ public final class DirectoryMachine implements StateMachine {
     Fact fact = records.saleFact(word.getSale());
     if (fact != null && fact.getRevision() == renewal.stored(word.getRevision())) {
       var sale = fact.getSale().toBuilder().setPosition(SaleLists.position(fact));
-      records.write(
-          Fact.newBuilder()
-              .setSale(sale.setFinished(word.getFinished()).setPublic(word.getPublic())));
+      sale.setFinished(word.getFinished()).setPublic(word.getPublic());
+      records.write(Fact.newBuilder().setSale(sale.setDiscarded(word.getDiscarded())));
     }
   }
 

@@ -54,6 +54,11 @@ record DirectoryRules(int format) {
     return format >= 7;
   }
 
+  /** Records say which of the ids that were placed are profiles, or drafts that were deleted. */
+  boolean tellsWhatIsNoSale() {
+    return format >= 7;
+  }
+
   /** A node's record names its region, and a sale is placed only in its home. */
   boolean hasRegions() {
     return format >= Region.FORMAT;

@@ -23,10 +23,11 @@ final class HouseAudit {
   private static final int SALES_A_TICK = 64;
   private static final int MAX_RELISTED = 500;
 
-  /** One ownership of a shard, in one epoch of the directory. */
+  /** One ownership of a shard, in one epoch and format of the directory. */
   private static final class Tenure {
     final long token;
     final long epoch;
+    final int format;
 
     /** Null once all have been seen. */
     @Nullable String seenThrough = "";
@@ -34,7 +35,8 @@ final class HouseAudit {
     /** The sales to check, each with the revision that a word on its way would replace, or 0. */
     final Map<String, Long> doubted = new LinkedHashMap<>();
 
-    Tenure(long token, long epoch) {
+    Tenure(long token, long epoch, int format) {
+      this.format = format;
       this.token = token;
       this.epoch = epoch;
     }
@@ -62,8 +64,11 @@ final class HouseAudit {
       List<String> changed = host.takeRelisted(shard);
       if (replica.getOwner()) {
         Tenure tenure = before.get(shard);
-        if (tenure == null || tenure.token != replica.getFencingToken() || tenure.epoch != epoch) {
-          tenure = new Tenure(replica.getFencingToken(), epoch);
+        if (tenure == null
+            || tenure.token != replica.getFencingToken()
+            || tenure.epoch != epoch
+            || tenure.format != copy.agreedFormat()) {
+          tenure = new Tenure(replica.getFencingToken(), epoch, copy.agreedFormat());
         }
         tenures.put(shard, tenure);
         for (String id : changed) {
@@ -118,7 +123,8 @@ final class HouseAudit {
             .setSale(id)
             .setRevision(listed.getRevision())
             .setFinished(truth.getFinished())
-            .setPublic(truth.getPublic());
+            .setPublic(truth.getPublic())
+            .setDiscarded(isDiscarded(truth));
       }
     }
     if (relist.getSalesCount() > 0) {
@@ -126,8 +132,14 @@ final class HouseAudit {
     }
   }
 
-  private static boolean agree(SalePlacement listed, SalePlacement truth) {
-    return listed.getFinished() == truth.getFinished() && listed.getPublic() == truth.getPublic();
+  private boolean agree(SalePlacement listed, SalePlacement truth) {
+    return listed.getFinished() == truth.getFinished()
+        && listed.getPublic() == truth.getPublic()
+        && listed.getDiscarded() == isDiscarded(truth);
+  }
+
+  private boolean isDiscarded(SalePlacement truth) {
+    return truth.getDiscarded() && copy.rules().tellsWhatIsNoSale();
   }
 
   private void ask(Ask.Builder ask) {

@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
@@ -54,6 +55,9 @@ public final class HouseRecords {
 
   /** The first sale in each shard, for the houses that have been asked about. */
   private final Map<String, SortedMap<Integer, Fact>> shards = new HashMap<>();
+
+  /** Likewise, the shards in which it has more than deleted drafts. */
+  private final Map<String, Set<Integer>> occupied = new HashMap<>();
 
   /** Likewise. They lie among all of a house's changes, which may be many. */
   private final Map<String, List<HouseChange>> accountsChanges = new HashMap<>();
@@ -92,6 +96,22 @@ public final class HouseRecords {
 
   Set<Integer> shardsWithSales(String house) {
     return shardsOf(house).keySet();
+  }
+
+  Set<Integer> shardsOccupiedBy(String house) {
+    return occupied.computeIfAbsent(
+        house,
+        _ -> {
+          Set<Integer> found = new TreeSet<>();
+          salesOf.accept(
+              house,
+              fact -> {
+                if (!fact.getSale().getDiscarded()) {
+                  found.add(fact.getSale().getShard());
+                }
+              });
+          return found;
+        });
   }
 
   /** Whether a change was recorded before any sale of its house was placed in a shard. */
@@ -246,6 +266,11 @@ public final class HouseRecords {
   }
 
   void remember(String house, Fact sale) {
+    if (sale.getSale().getDiscarded()) {
+      occupied.remove(house);
+    } else if (occupied.containsKey(house)) {
+      occupied.get(house).add(sale.getSale().getShard());
+    }
     SortedMap<Integer, Fact> known = shards.get(house);
     if (known != null) {
       note(known, sale);
@@ -260,6 +285,7 @@ public final class HouseRecords {
   void forgetAll() {
     revisions.clear();
     shards.clear();
+    occupied.clear();
     accountsChanges.clear();
   }
 

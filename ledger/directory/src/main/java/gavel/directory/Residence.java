@@ -79,7 +79,7 @@ record Residence(DirectoryRecords records) {
 
   /** The shards that have the house's sales or profiles. */
   List<ShardRecord> shardsOf(String house) {
-    return records.houses().shardsWithSales(house).stream()
+    return records.houses().shardsOccupiedBy(house).stream()
         .map(records::shard)
         .filter(Objects::nonNull)
         .toList();

@@ -64,7 +64,9 @@ final class SaleLists {
 
   static Fact unfinished(Fact fact) {
     return fact.hasSale()
-        ? fact.toBuilder().setSale(fact.getSale().toBuilder().clearFinished().clearPublic()).build()
+        ? fact.toBuilder()
+            .setSale(fact.getSale().toBuilder().clearFinished().clearPublic().clearDiscarded())
+            .build()
         : fact;
   }
 

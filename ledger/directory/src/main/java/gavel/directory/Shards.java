@@ -17,6 +17,11 @@ public final class Shards {
 
   private Shards() {}
 
+  /** How many sales a shard has been given, apart from houses' profiles. */
+  public static long salesIn(ShardRecord shard) {
+    return shard.getSales() - shard.getProfilePlaces();
+  }
+
   /** Every node that holds, or is about to hold, a replica. */
   public static SortedSet<String> holders(ShardRecord shard) {
     SortedSet<String> names = new TreeSet<>();

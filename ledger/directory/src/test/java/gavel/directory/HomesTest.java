@@ -8,13 +8,16 @@ import gavel.directory.ToyCluster.Group;
 import gavel.ports.Link;
 import gavel.ports.Region;
 import gavel.ports.Release;
+import gavel.protocol.ProfilePlaces;
 import gavel.protocol.directory.Answer;
 import gavel.protocol.directory.Ask;
 import gavel.protocol.directory.BroadcasterPool;
 import gavel.protocol.directory.Change;
+import gavel.protocol.directory.Facts;
 import gavel.protocol.directory.GatewayOffer;
 import gavel.protocol.directory.HouseHome;
 import gavel.protocol.directory.Policy;
+import gavel.protocol.directory.Pull;
 import gavel.protocol.directory.SalePlacement;
 import gavel.protocol.directory.Steer;
 import gavel.protocol.directory.Targets;
@@ -251,7 +254,34 @@ class HomesTest {
     assertThat(regionsOf(place("vey", "later"))).containsExactly("lon", "lon", "nyc");
   }
 
-  /** No shard here ever makes the sale. */
+  @Test
+  void aDeletedDraftBindsNoHomeThoughASaleBesideItDoes() {
+    start(3, 6, TWO_CELLS);
+    for (String house : List.of("vey", "ash")) {
+      String draft = house + "-trial";
+      place(house, draft, "hkg");
+      assertThat(setHome(house, "lon").getDetail()).isEqualTo("placed_elsewhere");
+      var deleted = SalePlacement.newBuilder().setSale(draft).setHouse(house).setFinished(true);
+      cluster.sales.put(draft, deleted.setDiscarded(true).build());
+    }
+    place("ash", "real", "hkg");
+    cluster.run(5_000);
+    assertThat(setHome("vey", "lon").hasHome()).isTrue();
+    assertThat(setHome("ash", "lon").getDetail()).isEqualTo("placed_elsewhere");
+  }
+
+  @Test
+  void aHousesProfilesAreNotCountedAsASale() {
+    start(3, 3, "l/lon l/lon l/lon");
+    place("vey", "evening");
+    place("vey", ProfilePlaces.of("vey"));
+    var all = Pull.getDefaultInstance().toByteString();
+    Facts facts = DirectoryRecords.parse(Facts.parser(), cluster.directory.query(all));
+    assertThat(Recoveries.shards(facts.getFactsList()).stream().mapToLong(Shards::salesIn).sum())
+        .isOne();
+  }
+
+  /** No shard here ever makes the sale, as when its sender gives up after a 503. */
   @Test
   @Tag("known-limit")
   void anIdThatWasOnlyPlacedStillBindsItsHousesHome() {

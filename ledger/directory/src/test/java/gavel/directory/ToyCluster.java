@@ -9,6 +9,7 @@ import gavel.ports.Release;
 import gavel.protocol.directory.Answer;
 import gavel.protocol.directory.Ask;
 import gavel.protocol.directory.Control;
+import gavel.protocol.directory.SalePlacement;
 import gavel.protocol.wire.Locate;
 import gavel.protocol.wire.Located;
 import gavel.protocol.wire.Message;
@@ -55,6 +56,10 @@ final class ToyCluster {
   final Map<String, ToyNode> nodes = new TreeMap<>();
   final Map<Integer, Group> groups = new TreeMap<>();
   final DirectoryMachine directory = new DirectoryMachine(new MemoryStore());
+
+  /** What shards say of their sales, where a test has set that. */
+  final Map<String, SalePlacement> sales = new TreeMap<>();
+
   final Random random = new Random(1);
   long now;
   int format;

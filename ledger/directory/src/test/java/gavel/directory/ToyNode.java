@@ -243,12 +243,12 @@ final class ToyNode implements Host {
 
   @Override
   public @Nullable SalePlacement sale(int shard, String id) {
-    return null;
+    return cluster.sales.get(id);
   }
 
   @Override
   public List<String> takeRelisted(int shard) {
-    return List.of();
+    return List.copyOf(cluster.sales.keySet());
   }
 
   @Override

@@ -4,16 +4,19 @@ import static gavel.simulator.ArchivedSale.A_WHILE_MILLIS;
 import static gavel.simulator.ArchivedSale.LOT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import gavel.protocol.auction.Actor;
 import gavel.protocol.auction.BidderSpec;
 import gavel.protocol.auction.Command;
 import gavel.protocol.auction.Query;
 import gavel.protocol.auction.Registration;
 import gavel.protocol.auction.RegistrationStatus;
 import gavel.protocol.auction.Result;
+import gavel.protocol.house.Profile;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -66,6 +69,25 @@ class ArchivedDeclineTest {
     sale.await(sale.clients::isIdle);
 
     assertThat(answers).singleElement().matches(it -> !it.hasRefusal());
+  }
+
+  @Test
+  void aProfileIsMadeAtOnceButClearedOnlyOnceTheArchiveHasThat() {
+    save(Profile.newBuilder().setName("Ann"));
+    sale.await(sale.clients::isIdle);
+    save(Profile.newBuilder());
+    sale.world.run(A_WHILE_MILLIS);
+    assertThat(answers).hasSize(1);
+
+    sale.store.health = SimStore.Health.UP;
+    sale.await(sale.clients::isIdle);
+    assertThat(answers).map(it -> it.getProfile().getRevision()).containsExactly(1L, 2L);
+  }
+
+  private void save(Profile.Builder profile) {
+    var command = sale.clients.fromStaff(LOT.sale(), Command.newBuilder().setSaveProfile(profile));
+    Actor.Builder ann = command.getActor().toBuilder().setSubject("ann").setRole(Actor.Role.BIDDER);
+    sale.clients.insist(command.toBuilder().setActor(ann).build(), answers::add);
   }
 
   private static BidderSpec.Builder ann() {

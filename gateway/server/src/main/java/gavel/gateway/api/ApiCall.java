@@ -373,17 +373,21 @@ final class ApiCall {
 
   /** As {@link #command}, for one that may be the sale's first. */
   void create(Command command, Function<Result, FullHttpResponse> render) {
-    SaleClaim.check(
-        this,
+    Runnable unplaced = () -> command(command, render);
+    Runnable placed =
         () ->
             HouseShards.prepare(
                 this,
                 request.sale(),
                 request.caller().house(),
                 HomeRoutes.ofSale(request),
-                () -> placeAndSend(command, render)),
+                () -> placeAndSend(command, render));
+    SaleClaim.check(
+        this,
+        // A save that names a revision makes no sale, and a place would bind the house's home.
+        command.getBasedOn() == 0 ? placed : unplaced,
         () -> withSale(sale -> placeAndSend(guarded(command, sale), render)),
-        () -> command(command, render));
+        unplaced);
   }
 
   /** A sale has no revision until its shard can read the mark. */

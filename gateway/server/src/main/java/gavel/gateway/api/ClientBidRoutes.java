@@ -128,12 +128,18 @@ final class ClientBidRoutes {
     boolean isSplit = sale.getTakesParts() && listing.items().size() > BIDS_A_PART;
     first.getClientBidsBuilder().setFirstPart(isSplit ? BIDS_A_PART : 0);
     ClientBids blank = whole.getClientBids().toBuilder().clearBasis().clearBids().build();
-    return new FileParts<>(
-        call,
-        listing,
-        isSplit ? BIDS_A_PART : SizeLimits.MAX_CLIENT_BIDS,
-        first,
-        rows -> whole.toBuilder().setClientBids(blank.toBuilder().addAllBids(rows)));
+    var parts =
+        new FileParts<>(
+            call,
+            listing,
+            isSplit ? BIDS_A_PART : SizeLimits.MAX_CLIENT_BIDS,
+            first,
+            rows -> whole.toBuilder().setClientBids(blank.toBuilder().addAllBids(rows)));
+    if (blank.getDryRun() && sale.getGatesFiles()) {
+      parts.rehearse(
+          whole.toBuilder().setClientBids(whole.getClientBids().toBuilder().clearDryRun()));
+    }
+    return parts;
   }
 
   /** An earlier release may have placed a file that this one refuses, so its key is asked first. */

@@ -1,5 +1,6 @@
 package gavel.gateway.api;
 
+import gavel.directory.Shards;
 import gavel.gateway.config.GatewayConfig;
 import gavel.gateway.json.Fields;
 import gavel.gateway.json.JsonWriter;
@@ -92,7 +93,7 @@ final class ClusterRoutes {
         .number("lag", shard.getLag());
     // The counts cover the whole shard, and would tell of other houses' trade.
     if (record.getSoleHouse().equals(house)) {
-      out.number("sales", record.getSales())
+      out.number("sales", Shards.salesIn(record))
           .number("open_lots", shard.getOpenLots())
           .number("unsettled_lots", shard.getUnsettledLots());
     }

@@ -2,9 +2,11 @@ package gavel.gateway.api;
 
 import com.google.protobuf.ByteString;
 import gavel.catalogue.Listing;
+import gavel.gateway.json.Bids;
 import gavel.gateway.json.Problem;
 import gavel.protocol.auction.Command;
 import gavel.protocol.auction.PlacedBids;
+import gavel.protocol.auction.Query;
 import gavel.protocol.auction.Refusal;
 import gavel.protocol.auction.Result;
 import gavel.routing.Failure;
@@ -13,6 +15,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends a file whose rows stand alone as several commands, so that other sales get their turns in
@@ -27,6 +30,9 @@ final class FileParts<T> {
   private final String key;
   private final ByteString first;
   private final PlacedBids.Builder total = PlacedBids.newBuilder();
+
+  /** The whole file, as it would be sent for real. */
+  private @Nullable Query rehearsal;
 
   /**
    * @param size the most rows in a part
@@ -44,6 +50,12 @@ final class FileParts<T> {
     this.partOf = partOf;
     this.first = first.build().toByteString();
     key = first.getKey();
+  }
+
+  /** Has a dry run end by playing the rows on a copy of the sale, where each meets those before. */
+  void rehearse(Command.Builder whole) {
+    whole.clearBasedOn().setKey(UUID.randomUUID().toString());
+    rehearsal = call.request().query(Query.Kind.BOOK).setRehearsal(whole).build();
   }
 
   void send() {
@@ -97,6 +109,23 @@ final class FileParts<T> {
           outcome -> call.step(() -> answered(outcome, to)));
       return;
     }
+    if (rehearsal == null) {
+      reply();
+      return;
+    }
+    call.fetch(rehearsal, call.then(bytes -> rehearsed(Bids.result(bytes))));
+  }
+
+  /** If the rows would have had to wait, what each got by itself stands. */
+  private void rehearsed(Result result) {
+    if (result.hasPlaced()) {
+      PlacedBids played = result.getPlaced();
+      total.setAccepted(played.getAccepted()).clearRefused().addAllRefused(played.getRefusedList());
+    }
+    reply();
+  }
+
+  private void reply() {
     if (!total.hasReading()) {
       total.setReading(listing.reading());
     }

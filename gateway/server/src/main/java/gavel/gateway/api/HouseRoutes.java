@@ -66,7 +66,7 @@ final class HouseRoutes {
     HouseChanges.commit(
         call,
         HouseChanges.of(call.request(), fields).setRetention(kept),
-        change -> Responses.ok(out -> HouseJson.retention(out, change)));
+        change -> Responses.ok(out -> HouseJson.retention(out, change, List.of())));
   }
 
   private static long period(Fields fields, String name) {
@@ -80,7 +80,10 @@ final class HouseRoutes {
         ReadHouse.newBuilder().setSubject(subject),
         house -> {
           HouseChange last = house.getChangesCount() == 0 ? subject.build() : house.getChanges(0);
-          call.reply(Responses.ok(out -> HouseJson.retention(out, last)));
+          HouseShards.progress(
+              call,
+              house,
+              shards -> call.reply(Responses.ok(out -> HouseJson.retention(out, last, shards))));
         });
   }
 

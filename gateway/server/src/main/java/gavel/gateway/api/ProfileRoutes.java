@@ -9,6 +9,7 @@ import gavel.gateway.auth.Role;
 import gavel.gateway.json.Bids;
 import gavel.gateway.json.Fields;
 import gavel.gateway.json.Problem;
+import gavel.protocol.ProfilePlaces;
 import gavel.protocol.auction.Actor;
 import gavel.protocol.auction.Command;
 import gavel.protocol.auction.Query;
@@ -27,19 +28,12 @@ import java.util.function.Function;
  * their shard also takes the house's erasures. See journal/profiles.md.
  */
 final class ProfileRoutes {
-  /** No sale's id has a control character. */
-  private static final String PLACE = "\tprofiles of ";
-
   private ProfileRoutes() {}
-
-  /** Whether an id in the directory stands for a house's profiles, and not for a sale. */
-  static boolean isPlace(String id) {
-    return id.startsWith(PLACE);
-  }
 
   static void get(ApiCall call) {
     Caller caller = call.request().caller();
-    Query.Builder query = HouseShards.query(call, PLACE + caller.house(), Query.Kind.PROFILE);
+    Query.Builder query =
+        HouseShards.query(call, ProfilePlaces.of(caller.house()), Query.Kind.PROFILE);
     if (caller.role() != Role.BIDDER) {
       query.setBidder(call.request().id("bidder"));
     }
@@ -81,7 +75,8 @@ final class ProfileRoutes {
     if (fields.has("text_notices")) {
       profile.setTextNotices(fields.flag("text_notices"));
     }
-    Command command = request.commandAt(PLACE + caller.house()).setSaveProfile(profile).build();
+    Command command =
+        request.commandAt(ProfilePlaces.of(caller.house())).setSaveProfile(profile).build();
     save(call, caller, command, ProfileRoutes::render);
   }
 
@@ -104,7 +99,7 @@ final class ProfileRoutes {
         Command.newBuilder()
             .setActor(
                 Actor.newBuilder().setHouse(house).setSubject(bidder).setRole(Actor.Role.BIDDER))
-            .setSale(PLACE + house)
+            .setSale(ProfilePlaces.of(house))
             .setKey(UUID.randomUUID().toString())
             .setSaveProfile(choice)
             .build();
@@ -124,7 +119,7 @@ final class ProfileRoutes {
     Command command =
         Command.newBuilder()
             .setActor(spender.actor())
-            .setSale(PLACE + house)
+            .setSale(ProfilePlaces.of(house))
             .setKey(device)
             .setBasedOn(0)
             .setSaveProfile(Profile.getDefaultInstance())
@@ -138,6 +133,21 @@ final class ProfileRoutes {
             throw new Problem(409, "link_used", "this invitation has already been used");
           }
           ApiCall.unrefused(result);
+          requireNoRecoverySince(call, invitation, next);
+        });
+  }
+
+  /** A recovery may have lost its use. This is asked last, so that none can come in between. */
+  private static void requireNoRecoverySince(ApiCall call, Invitation invitation, Runnable next) {
+    String house = invitation.holder().house();
+    call.read(
+        HouseShards.progressOf(house, ProfilePlaces.of(house)),
+        result -> ApiCall.unrefused(result).getHouse().getRecoveredAt(),
+        recoveredAt -> {
+          if (recoveredAt > invitation.madeAt()) {
+            throw new Problem(
+                401, "token_expired", "this invitation is from before a recovery; ask for another");
+          }
           next.run();
         });
   }

@@ -81,6 +81,9 @@ final class RevocationRoutes {
     if (!first.toBuilder().clearAt().clearKeepsBiddersAfter().build().equals(ask.getRevoke())) {
       throw new Problem(422, "key_reused", "this key was used to revoke another person's tokens");
     }
+    if (first.hasKeepsBiddersAfter() && ask.getForgetBidders()) {
+      throw new Problem(422, "key_reused", "this key was used without forget_bidders");
+    }
     call.lane().tokens().revocations().add(first);
     if (!answer.getSpreading()) {
       call.reply(Responses.ok(out -> revocation(out, first)));

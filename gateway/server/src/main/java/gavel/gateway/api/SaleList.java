@@ -3,6 +3,7 @@ package gavel.gateway.api;
 import gavel.gateway.json.JsonWriter;
 import gavel.gateway.json.Problem;
 import gavel.gateway.json.SaleJson;
+import gavel.protocol.ProfilePlaces;
 import gavel.protocol.auction.Actor;
 import gavel.protocol.auction.SaleTerms;
 import gavel.protocol.auction.SaleView;
@@ -141,7 +142,7 @@ final class SaleList {
     if (sale != null && isWanted(sale)) {
       sales.add(out -> SaleJson.sale(out, sale));
       bytes += sale.getSerializedSize();
-    } else if (views.unavailable.contains(id) && !ProfileRoutes.isPlace(id)) {
+    } else if (views.unavailable.contains(id) && !ProfilePlaces.isOne(id)) {
       if (ask.getOnlyPublic()) {
         incomplete = true;
       } else {

@@ -46,7 +46,7 @@ final class TokenRoutes {
         call,
         call.request().fields().only("staff", "role"),
         holder -> {
-          var invitation = new Invitation(UUID.randomUUID().toString(), holder);
+          var invitation = new Invitation(UUID.randomUUID().toString(), now(call), holder);
           String signed = invitation.sign(call.lane().config().tokenSecrets());
           call.reply(Responses.ok(out -> out.text("invitation", signed)));
         });

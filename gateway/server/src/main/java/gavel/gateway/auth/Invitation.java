@@ -10,7 +10,7 @@ import tools.jackson.databind.json.JsonMapper;
  *
  * @param holder whom that token will name
  */
-public record Invitation(String id, Caller holder) {
+public record Invitation(String id, long madeAt, Caller holder) {
   public String sign(List<String> secrets) {
     return seals(secrets).sign(JsonMapper.shared().writeValueAsString(this));
   }

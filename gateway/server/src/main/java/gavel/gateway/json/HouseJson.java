@@ -92,11 +92,13 @@ public final class HouseJson {
     authorship(out, change);
   }
 
-  /** {@code last} is blank if the house has never set any. */
-  public static void retention(JsonWriter out, HouseChange last) {
+  /** {@code last} is blank if the house has never set any. A recovery renews a shard's grace. */
+  public static void retention(JsonWriter out, HouseChange last, List<HouseProgress> shards) {
+    long recovered = shards.stream().mapToLong(HouseProgress::getRecoveredAt).min().orElse(0);
+    long since = Math.max(last.getAt(), recovered);
     periods(out, last.getRetention());
     out.number("revision", last.getRevision())
-        .time("in_force_from", last.getAt() == 0 ? 0 : last.getAt() + Deletions.GRACE_MILLIS);
+        .time("in_force_from", last.getAt() == 0 ? 0 : since + Deletions.GRACE_MILLIS);
   }
 
   private static void periods(JsonWriter out, Retention kept) {

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /** What is particular to files of results, bids, calls and a running order. */
@@ -141,22 +140,19 @@ class CarelessFilesApiTest extends PlatformSaleFixture {
         .is(200, "accepted=1", "refused/0/bidder=ada", "refused/0/code=edited_meanwhile");
   }
 
-  /** An open bug: a dry run judges each row against the sale as it stands. */
   @Test
-  @Tag("known-limit")
-  void aDryRunOfBidsStillIgnoresEarlierRows() {
+  void aDryRunOfBidsHeedsEarlierRowsAndSavesNothing() {
     String twice = GROUPS + "1,ada,400,\n1,ada,300,\n";
-    file(BIDS + "?dry_run=true", twice).is(200, "accepted=2");
-    file(BIDS, twice).is(200, "accepted=1");
+    file(BIDS + "?dry_run=true", twice).is(200, "accepted=1", "refused/0/row=3", "dry_run=true");
+    read("/lots/1/sealed-bids").is(200, "bids/0=");
+    file(BIDS, twice).is(200, "accepted=1", "refused/0/row=3");
   }
 
-  /** An open bug: nothing keeps the room's paddles free for a later list. */
   @Test
-  @Tag("known-limit")
-  void aPlatformsBuyerStillTakesTheRoomsNextPaddle() {
+  void aPlatformsBuyerTakesNoneOfTheRoomsPaddles() {
     sellToPlatform("1", 5001);
     file(RESULTS, BUYERS + "1,200,882,,\n").is(200, "accepted=1");
-    file(BIDDERS, "Bidder,Paddle\ncy,3").is(422);
+    file(BIDDERS, "Bidder,Paddle\ncy,3").is(200);
   }
 
   @Test

@@ -144,6 +144,11 @@ final class InMemoryLedger implements Loop, Network {
     machine.apply(1, wallMillis(), List.of(HouseDesk.command(command)));
   }
 
+  /** Has the shard note a restore, which loses nothing here. */
+  void recover() {
+    log(HouseCommand.newBuilder().setRestoredAt(wallMillis()));
+  }
+
   /** Every row of the shard, as text. */
   String stored() {
     var rows = new StringBuilder();

@@ -28,6 +28,16 @@ class InvitationApiTest extends ApiFixture {
     post("/v1/invitations", token("h", "kit", Role.CLERK), "{'staff':'b','role':'admin'}").is(403);
   }
 
+  @Test
+  void itEndsWithARecoveryWhichMayHaveLostItsUse() {
+    String before = invite(admin);
+    ledger.pass(2_000);
+    ledger.recover();
+    ledger.pass(2_000);
+    use(before, "desk").is(401, "code=token_expired");
+    use(invite(admin), "desk").is(200);
+  }
+
   private String invite(String by) {
     Reply made = post("/v1/invitations", by, "{'staff':'bob','role':'clerk'}").is(200);
     return made.json().get("invitation").asString();

@@ -2,6 +2,8 @@ package gavel.gateway.api;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import gavel.auction.state.Deletions;
+import gavel.auction.state.Rfc3339;
 import gavel.gateway.auth.Role;
 import gavel.protocol.wire.Reply;
 import java.time.Instant;
@@ -78,6 +80,23 @@ class SaleLifeApiTest extends HouseFixture {
     put(retention, admin, "{'sales_days':null}").is(200, "bidder_details_days=null");
     assertThat(get("/v1/house/history", admin).json().findValuesAsString("type"))
         .containsExactly("retention_changed", "retention_changed");
+  }
+
+  @Test
+  void aRecoveryRenewsAPeriodsDayOfGrace() {
+    String retention = "/v1/house/retention";
+    timedSale("");
+    put(retention, admin, "{'sales_days':9}").is(200);
+    ledger.pass(5_000);
+    ledger.recover();
+    long graceEnds = ledger.wallMillis() + Deletions.GRACE_MILLIS;
+    get(retention, admin).is(200, "in_force_from=" + Rfc3339.of(graceEnds));
+  }
+
+  @Test
+  void aSaveThatNamesARevisionOfNoSaleIsGivenNoPlace() {
+    put(SALE + "?based_on=5", admin, OPEN + "}").is(404, "code=no_such_sale");
+    assertThat(ledger.housesOfSale).isEmpty();
   }
 
   @Test

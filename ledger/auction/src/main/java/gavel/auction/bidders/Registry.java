@@ -380,7 +380,21 @@ public final class Registry {
     setStatus(sale, bidder, status);
     int standsFor = Platforms.paddleOf(sale, bidder.id);
     int given = standsFor != 0 ? standsFor : paddle;
-    givePaddle(sale, bidder, given != 0 ? given : nextPaddle(sale));
+    givePaddle(sale, bidder, given != 0 ? given : nextPaddle(sale, bidder));
+  }
+
+  /** A platform's buyers are never in the room, so they are numbered after its range. */
+  private int nextPaddle(Sale sale, Bidder bidder) {
+    OtherPlatform platform = Platforms.named(sale.terms(), Platforms.of(sale, bidder.id));
+    if (platform == null || !workingSet.shard.features().gatesFiles()) {
+      return nextPaddle(sale);
+    }
+    int next = freeAfter(sale, Math.max(platform.getLastPaddle(), sale.state.getLastBuyerPaddle()));
+    if (!isPaddle(next)) {
+      return nextPaddle(sale);
+    }
+    sale.state.setLastBuyerPaddle(next);
+    return next;
   }
 
   private int nextPaddle(Sale sale) {

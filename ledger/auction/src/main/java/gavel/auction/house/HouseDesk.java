@@ -258,6 +258,7 @@ public final class HouseDesk {
                 workingSet.records.first(
                         Keys.profiles(house), ByteString.copyFrom(Keys.profiles(house).bytes()))
                     != null)
+            .setRecoveredAt(workingSet.shard.state.getGraceFrom())
             .setAccountsFailure(state.getAccountsFailure());
     for (Subscription each : state.getWebhooksList()) {
       progress

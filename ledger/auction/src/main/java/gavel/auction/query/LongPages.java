@@ -17,6 +17,9 @@ public final class LongPages {
   private LongPages() {}
 
   public static boolean mayBeLong(Query query) {
+    if (query.hasRehearsal()) {
+      return true;
+    }
     return Integer.compareUnsigned(query.getLimit(), LONGEST_USUAL_ITEMS) > 0
         && switch (query.getKind()) {
           // A filter needs the index, which only the replica's own machine has in memory.
@@ -28,6 +31,9 @@ public final class LongPages {
 
   /** The answer to a query that may be long, or no bytes if it is. */
   public static ByteString ifShort(StateMachine machine, Query query) {
+    if (query.hasRehearsal()) {
+      return ByteString.EMPTY;
+    }
     ByteString bytes =
         machine.query(query.toBuilder().setLimit(TRIAL_ITEMS).build().toByteString());
     return goesOn(Records.parse(bytes.toByteArray(), Result.parser())) ? ByteString.EMPTY : bytes;

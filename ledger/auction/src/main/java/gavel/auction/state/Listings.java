@@ -83,11 +83,13 @@ public final class Listings {
     if (sale == null) {
       return null;
     }
-    boolean finished = isFinished(workingSet.records.get(Keys.saleState(id), SaleState.parser()));
+    SaleState state = workingSet.records.get(Keys.saleState(id), SaleState.parser());
+    boolean finished = isFinished(state);
     return SalePlacement.newBuilder()
         .setSale(id)
         .setHouse(sale.getHouse())
         .setFinished(finished)
+        .setDiscarded(state.getDeleted() && state.getLots() == 0)
         .setPublic(finished && sale.getTerms().getVisibility() == SaleTerms.Visibility.PUBLIC)
         .build();
   }

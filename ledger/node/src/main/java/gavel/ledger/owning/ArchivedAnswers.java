@@ -11,6 +11,7 @@ import gavel.protocol.auction.ImportStep;
 import gavel.protocol.auction.PutBidders;
 import gavel.protocol.auction.RegistrationStatus;
 import gavel.protocol.auction.Result;
+import gavel.protocol.house.Profile;
 import gavel.protocol.wire.Reply.Status;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -20,8 +21,8 @@ import java.util.Set;
 import java.util.function.LongSupplier;
 
 /**
- * Confirms a command that shuts a bidder out of a sale, or removes their name or email, only once a
- * restore from the archive would have it. It takes effect at once.
+ * Confirms a command that shuts a bidder out of a sale, removes their name or email, or changes
+ * their profile, only once a restore from the archive would have it. It takes effect at once.
  */
 public final class ArchivedAnswers {
   private static final int KEPT_REQUESTS = 4096;
@@ -91,7 +92,10 @@ public final class ArchivedAnswers {
     try {
       Command parsed = Command.parseFrom(command);
       boolean ofBidders =
-          parsed.hasPutBidder() || parsed.hasPutBidders() || parsed.getImportStep().hasBidders();
+          parsed.hasSaveProfile()
+              || parsed.hasPutBidder()
+              || parsed.hasPutBidders()
+              || parsed.getImportStep().hasBidders();
       return ofBidders ? awaited(parsed, Result.parseFrom(result)) : 0;
     } catch (InvalidProtocolBufferException _) {
       // It was refused.
@@ -118,11 +122,17 @@ public final class ArchivedAnswers {
     }
     boolean mayWithdraw =
         step.hasBidders()
+            || mayWithdraw(result.getProfile())
             || withdraws(command.getPutBidder())
             || withdraws(command.getPutBidders());
     return mayWithdraw && !result.hasRefusal() && !result.getImported().getDryRun()
         ? entries.computeIfAbsent(id, _ -> applied.getAsLong())
         : 0;
+  }
+
+  /** A first save can take nothing away but the notices that are sent by default. */
+  private static boolean mayWithdraw(Profile saved) {
+    return saved.getRevision() > 1 || (saved.hasEmailNotices() && !saved.getEmailNotices());
   }
 
   private static boolean withdraws(PutBidders list) {

@@ -9,6 +9,7 @@ import gavel.auction.state.Listings;
 import gavel.auction.state.Work;
 import gavel.consensus.SavedState;
 import gavel.directory.DirectoryMachine;
+import gavel.directory.LostSalePlaces;
 import gavel.directory.Recoveries;
 import gavel.directory.Shards;
 import gavel.ledger.disk.Keyspace;
@@ -29,7 +30,6 @@ import gavel.protocol.cluster.Affiliation;
 import gavel.protocol.directory.Change;
 import gavel.protocol.directory.Fact;
 import gavel.protocol.directory.Pairs;
-import gavel.protocol.directory.SalePlacement;
 import gavel.protocol.directory.ShardRecord;
 import gavel.protocol.disk.Applied;
 import gavel.protocol.disk.Batch;
@@ -39,11 +39,8 @@ import gavel.protocol.disk.WalBatch;
 import gavel.protocol.house.HouseCommand;
 import gavel.protocol.raft.Entry;
 import java.time.Instant;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Deque;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -51,6 +48,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /**
  * Turns the states of a lost cluster's shards into the disk of one node of a new cluster. From a
@@ -69,13 +67,14 @@ public final class Restore {
   private final Map<Integer, ShardState> states = new TreeMap<>();
   private final Map<String, Integer> bySale = new HashMap<>();
 
-  /** The shards that can take a sale, the next to do so first. */
-  private final Deque<Integer> homes = new ArrayDeque<>();
+  /** Those that can take a sale. */
+  private final Set<Integer> shards = new TreeSet<>();
 
   /** The hand-overs in the houses' own exports, which come first. */
   private final List<Settlement> houseMarks = new ArrayList<>();
 
   private Runnable breathe = () -> {};
+  private LostSalePlaces places = new LostSalePlaces(List.of());
   private long epoch;
   private boolean namesHouses;
 
@@ -130,7 +129,7 @@ public final class Restore {
     }
     for (ShardRecord shard : Recoveries.shards(facts)) {
       if (shard.getShard() != Shards.DIRECTORY && shard.getState() != ShardRecord.State.ABANDONED) {
-        homes.add(shard.getShard());
+        shards.add(shard.getShard());
         if (!votesIn(shard.getShard())) {
           continue;
         }
@@ -144,9 +143,9 @@ public final class Restore {
             HouseDesk.command(HouseCommand.newBuilder().setRestoredAt(now.toEpochMilli())));
       }
     }
-    Set<Integer> known = new HashSet<>(homes);
+    places = new LostSalePlaces(facts);
     for (Fact fact : facts) {
-      if (fact.hasSale() && known.contains(fact.getSale().getShard())) {
+      if (fact.hasSale() && shards.contains(fact.getSale().getShard())) {
         bySale.put(fact.getSale().getSale(), fact.getSale().getShard());
       }
     }
@@ -157,7 +156,7 @@ public final class Restore {
   }
 
   private List<ShardState> ownShards() {
-    return homes.stream().filter(this::votesIn).map(this::state).toList();
+    return shards.stream().filter(this::votesIn).map(this::state).toList();
   }
 
   private static Listings listings(ShardState state) {
@@ -176,7 +175,14 @@ public final class Restore {
     if (Marks.isMark(booked)) {
       return HandOver.in(booked).flatMap(this::reconcile);
     }
-    int shard = bySale.computeIfAbsent(booked.getSale(), _ -> place(booked));
+    Optional<String> abroad =
+        bySale.containsKey(booked.getSale()) ? Optional.empty() : place(booked);
+    Optional<String> remark =
+        reconcile(Objects.requireNonNull(bySale.get(booked.getSale())), booked);
+    return Stream.concat(remark.stream(), abroad.stream()).reduce((a, b) -> a + " " + b);
+  }
+
+  private Optional<String> reconcile(int shard, Settlement booked) {
     if (!votesIn(shard)) {
       return Optional.empty();
     }
@@ -214,17 +220,19 @@ public final class Restore {
     return Optional.of("House %s: %s.".formatted(handOver.house(), LostAddress.ADVICE));
   }
 
-  /** Gives a sale that the backup lacks the shard in which staff will find its bookings. */
-  private int place(Settlement booked) {
-    int shard = homes.remove();
-    homes.add(shard);
-    var sale =
-        SalePlacement.newBuilder()
-            .setSale(booked.getSale())
-            .setHouse(booked.getHouse())
-            .setShard(shard);
-    apply(state(Shards.DIRECTORY), Change.newBuilder().setPlace(sale).build().toByteString());
-    return shard;
+  /**
+   * Gives a sale that the backup lacks the shard in which staff will find its bookings. Returns a
+   * remark if that is outside its house's home.
+   */
+  private Optional<String> place(Settlement booked) {
+    LostSalePlaces.Place place = places.place(booked.getSale(), booked.getHouse());
+    place.changes().forEach(change -> apply(state(Shards.DIRECTORY), change.toByteString()));
+    bySale.put(booked.getSale(), place.shard());
+    return place.isAtHome()
+        ? Optional.empty()
+        : Optional.of(
+            "Every shard in the backup has another home than house %s, so its sale %s lies outside its own."
+                .formatted(booked.getHouse(), booked.getSale()));
   }
 
   private ShardState state(int shard) {
