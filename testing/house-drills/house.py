@@ -13,7 +13,7 @@ from pathlib import Path
 from typing import Any, Callable, Iterator
 from urllib.parse import quote, urlsplit
 
-FORMAT = 6
+FORMAT = 7
 GAVEL = os.environ.get("GAVEL", str(Path(__file__).resolve().parents[2] / "gavel"))
 PORT = int(os.environ.get("PORT", 9200))
 PATIENCE_S = 150

@@ -142,12 +142,12 @@ def upgrade(site: Site) -> None:
         site.start(name)
         site.goes_on(f"with {name} upgraded")
     time.sleep(ABSENT_SECONDS)
-    expect("absences", [it for shard in site.status()["shards"] for it in shard["absent"]], [])
+    expect("absent", {it for shard in site.status()["shards"] for it in shard["absent"]}, {"l3"})
     site.start("l3")
-    site.wait_format(6)
+    site.wait_format()
     site.wait_healthy()
     unattended.beside_the_dead(site, ["l3"], site.reboot, True)
-    site.goes_on("in format 6, beside the dead")
+    site.goes_on("in the new format, beside the dead")
 
 
 def idle_leave(site: Site) -> None:

@@ -1,11 +1,11 @@
-"""A house moves its books under 0.5.0 with a charge pending. After two upgrades, no adjustment or
+"""A house moves its books under 0.5.0 with a charge pending. After three upgrades, no adjustment or
 resend charges that lot in both systems. A re-offer's void is also booked after the old lot, and
 keys that 0.5.0 answered for ids with spaces get their answers again."""
 
 import json
 import time
 
-from drill import Cluster, expect, main, outcome
+from drill import FORMAT, Cluster, expect, main, outcome
 from kit import eventually, need
 from own_receiver import OwnReceiver
 
@@ -34,7 +34,7 @@ def drill(site: Cluster) -> None:
     site.do("PUT", "/v1/house", {"accounts": {"url": second.url}})
     need(site.settles(2) and lots(second) == ["2"], "the charge did not follow the move")
     first.book = book
-    for release, number in ("OLD_GAVEL", 5), ("", 6):
+    for release, number in ("GAVEL_060", 5), ("OLD_GAVEL", 6), ("", FORMAT):
         site.use_release(release)
         site.restart("books", "l1", "g1")
         site.wait_format(number)

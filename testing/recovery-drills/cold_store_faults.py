@@ -228,18 +228,18 @@ def rehearsal(site: Site) -> None:
 
 
 def upgrade_and_secret(site: Site) -> None:
-    """A roll from 0.6.0 gives two ledgers the option. The secret changes while one is down."""
+    """A roll from 0.7.0 gives two ledgers the option. The secret changes while one is down."""
     site.use_archive(site.archive)
     site.use_release("OLD_GAVEL")
     site.found()
     for sale in "ab":
-        site.add_sale(sale, 100, newest=False)
+        site.add_sale(sale, 100)
     site.use_release("")
     site.retire_after(2000)
     site.restart("books", "g1", "l1")
     site.options["l"] += ("--cold-store",)
     site.restart("l2", "l3")
-    site.wait_format(6)
+    site.wait_format()
     pages = site.pages()
     wait_cold(site)
     site.restart("l1")

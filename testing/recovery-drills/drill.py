@@ -1,7 +1,7 @@
 """What these drills share: a cluster whose nodes may be of different releases, and the verdict.
 
 Run a drill with python3. It exits 0 if all held, 1 if not, and 2 if it cannot judge. OLD_GAVEL
-names the `gavel` of a built 0.6.0, and GAVEL_050 that of 0.5.0.
+names the `gavel` of a built 0.7.0. A few drills also need GAVEL_060 or GAVEL_050.
 """
 
 import json
@@ -18,6 +18,7 @@ sys.dont_write_bytecode = True
 sys.path.append(str(Path(__file__).resolve().parents[1] / "known-issues"))
 import kit
 
+FORMAT = 7
 broken: list[str] = []
 
 
@@ -64,7 +65,7 @@ class Cluster(kit.Site):
         ready = kit.eventually(lambda: self.call("GET", "/readyz", via=name).status == 200)
         kit.need(ready, f"{name} is not ready")
 
-    def wait_format(self, number: int) -> None:
+    def wait_format(self, number: int = FORMAT) -> None:
         begun = kit.eventually(
             lambda: json.loads(self.operate("status", "--json"))["format"] == number
         )

@@ -1,4 +1,4 @@
-"""While a restore from 0.6.0's backup holds one house, no house can take its lost sale's id.
+"""While a restore from 0.7.0's backup holds one house, no house can take its lost sale's id.
 
 The restore also ends every token and link, and keys still get the answers that they got.
 """

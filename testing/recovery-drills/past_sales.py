@@ -57,12 +57,11 @@ class Site(Cluster):
         self.keyed.append((method, path, body, token, f"key-{len(self.keyed)}"))
         self.do(method, path, body, token=token, key=self.keyed[-1][-1])
 
-    def add_sale(self, sale: str, lots: int, newest: bool = True) -> None:
-        """`newest` uses what 0.6.0 lacks. Lots 1 to 3 are sold."""
+    def add_sale(self, sale: str, lots: int) -> None:
+        """Lots 1 to 3 are sold."""
         path, ann = f"/v1/sales/{sale}", self.token("ann")
         fee = {"code": "fee", "title": "Fee", "every_lot": True, "flat": 7}
-        more = {"book": "sealed", "charges": [fee]} if newest else {}
-        self.do("PUT", path, {**TERMS, "kind": "live", **more})
+        self.do("PUT", path, {**TERMS, "kind": "live", "book": "sealed", "charges": [fee]})
         for first in range(1, lots + 1, 50):
             some = [
                 {"lot": str(n), "title": f"Vase {n}", "opening": 1}
@@ -70,9 +69,8 @@ class Site(Cluster):
                 for n in range(first, min(first + 50, lots + 1))
             ]
             self.do("POST", f"{path}/lots", some)
-        accepts = {"accepts_conditions": 1} if newest else {}
-        if newest:
-            self.keyed_call("PUT", f"{path}/conditions", {"text": "As seen"})
+        accepts = {"accepts_conditions": 1}
+        self.keyed_call("PUT", f"{path}/conditions", {"text": "As seen"})
         self.keyed_call("PUT", f"{path}/my/registration", {"name": "Ann", **accepts}, ann)
         self.do("PUT", f"{path}/bidders/zeb", {"name": NAME}, key="zeb")
         self.do("PUT", f"{path}/my/watchlist/2", token=ann)
@@ -191,11 +189,11 @@ def kills(site: Site, newest: bool = True) -> None:
 
     site.do("PUT", "/v1/webhooks/crm", {"url": serve(hear)})
     for sale, lots in ("a", 700), ("b", 20), ("c", 20):
-        site.add_sale(sale, lots, newest)
+        site.add_sale(sale, lots)
     if not newest:
         site.use_release("")
         site.restart("books", "g1", *site.ledgers)
-        site.wait_format(6)
+        site.wait_format()
     retries, pages, feed = site.retries(), site.pages(), site.feed()
     booked = [site.bookings(sale) for sale in site.sales]
     site.begin_retiring()

@@ -1,4 +1,4 @@
-"""A rehearsal on a copy of 0.6.0's archive, with the real secrets and options, charges nobody.
+"""A rehearsal on a copy of 0.7.0's archive, with the real secrets and options, charges nobody.
 
 The real cluster then goes on. Once it is lost, a restore with --call-houses settles each lot once.
 """

@@ -1,5 +1,5 @@
 """Providers' staff, the cap on revocations and the revocation of everyone, in and after a roll
-from 0.6.0, with a thief who keeps issuing tokens and a gateway that is frozen or restarted."""
+from 0.6.0 through 0.7.0, with a thief who keeps issuing tokens and a gateway that is frozen or restarted."""
 
 import json
 import os
@@ -43,14 +43,14 @@ def roll(site: Cluster, key: Key) -> None:
         site.options["g"], site.options["b"] = option, (*option, "--ledger", site.seeds)
 
     trust("")
-    site.use_release("OLD_GAVEL")
+    site.use_release("GAVEL_060")
     site.found()
     site.sale(kind="live")
     site.lot(1)
     site.rostrum(1, "open")
     admin = signed(key, "eve", "admin")
     old_session = session(site, admin)
-    site.use_release("")
+    site.use_release("OLD_GAVEL")
     site.restart("books", "l1")
     site.start("g2")
     for via in "g2", "books":
@@ -69,7 +69,9 @@ def roll(site: Cluster, key: Key) -> None:
         read(site, session(site, admin), "g2"),
         "unauthorized",
     )
-    site.restart("books", "g2")
+    site.use_release("")
+    site.restart("books", *site.ledgers, "g1", "g2")
+    site.wait_format()
     expect("and at a receiver that trusts it", read(site, session(site, admin), "books"), 200)
     site.tokens["old session"] = old_session
 

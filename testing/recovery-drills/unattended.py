@@ -135,7 +135,7 @@ def drain(site: Site) -> None:
 def upgrade(site: Site) -> None:
     """The one gateway goes first, since bids could not pass it while it restarts."""
     site.restart(*site.ledgers)
-    site.wait_format(6)
+    site.wait_format()
     roll(site)
 
 

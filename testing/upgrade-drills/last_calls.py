@@ -3,7 +3,6 @@
 import json
 import random
 import time
-from collections import Counter
 from datetime import datetime, timezone
 
 from house import FAR, Api
@@ -40,17 +39,13 @@ class LastCalls:
         key = f"call-{self.lots}"
         self.record.write(Request(self.staff.token, method, path, json.dumps(body).encode(), key))
         time.sleep(max(0, end + 0.5 - time.time()))
-        self.sent.append((sent, f"{kind} of {lot}", self.staff.do("GET", lot)["status"] == wanted))
+        what = f"{kind} of {lot}, which ends at {end:.3f}: {self.record.tries}"
+        self.sent.append((sent, what, self.staff.do("GET", lot)["status"] == wanted))
         self.staff.do("POST", f"{self.path}/resume", {})
 
 
-def check(staff: list[LastCalls], promised_from: float) -> None:
-    """Format 5 does not date these commands, so one may lose until the step."""
+def check(staff: list[LastCalls]) -> None:
     sent = [each for it in staff for each in it.sent]
-    counts = Counter(
-        f"{'counted' if counted else 'lost'} {'after' if at > promised_from else 'before'} the step"
-        for at, _, counted in sent
-    )
-    print(f"  last calls: {dict(counts)}")
-    lost = [(at, what) for at, what, counted in sent if at > promised_from and not counted]
-    assert counts["counted after the step"] and not lost, lost
+    lost = [(at, what) for at, what, counted in sent if not counted]
+    print(f"  last calls: {len(sent)}, of which {len(lost)} lost")
+    assert sent and not lost, lost

@@ -1,6 +1,7 @@
 """Random trade in the interface of 0.1.0, and a record of its answers."""
 
 import http.client
+import itertools
 import json
 import random
 import time
@@ -13,6 +14,8 @@ from house import FAR, PATIENCE_S, Api, Json, wait_for
 
 BIDDERS = ["ann", "bob", "Zoë", "007", "d'Arcy / co", "sue"]
 LOTS = ["1", "2", "3", "4", "5", "6", "7", "8", "27A", "Ω 9"]
+PREMIUM = [{"from": 0, "bps": 2400}, {"from": 50000, "bps": 1250}]
+TAX_BPS = [0, 2000, 2500]
 
 
 class Request(NamedTuple):
@@ -43,20 +46,26 @@ class Record:
         self.writes: dict[Request, tuple[int, bytes]] = {}
         self.reads: dict[Request, tuple[int, bytes]] = {}
         self.renewed: dict[str, str] = {}  # The tokens that replace those which a restore ended.
+        self.tries: list[str] = []  # What became of each try at the last request.
 
     def send(self, request: Request) -> tuple[int, bytes]:
         headers = {"Authorization": f"Bearer {self.renewed.get(request.token, request.token)}"}
         headers |= {"Idempotency-Key": request.key} if request.key else {}
         deadline = time.monotonic() + PATIENCE_S
+        self.tries = []
+        links = itertools.cycle(random.sample(self.links, len(self.links)))
         while time.monotonic() < deadline:
-            link = random.choice(self.links)
+            link = next(links)
             try:
                 link.request(request.method, request.path, request.body, headers)
+                self.tries.append(f"written to {link.port} by {time.time():.3f}")
                 response = link.getresponse()
                 answer = response.status, response.read()
+                self.tries.append(f"{answer!r:.300} at {time.time():.3f}")
                 if response.status not in (429, 503):
                     return answer
-            except (OSError, http.client.HTTPException):
+            except (OSError, http.client.HTTPException) as error:
+                self.tries.append(f"{error!r} from {link.port} at {time.time():.3f}")
                 link.close()
             time.sleep(0.05)
         raise AssertionError(f"no answer to {request[1:]}")
@@ -100,7 +109,7 @@ class Sale:
             "currency": chance.choice(["GBP", "JPY", "KWD"]),
             "kind": "live" if self.live else "timed",
             "registration": chance.choice(["open", "open", "approval"]),
-            "premium": [{"from": 0, "bps": 2400}, {"from": 50000, "bps": 1250}],
+            "premium": PREMIUM,
             "tax_bps": 2000,
         } | ({} if self.live else {"soft_close_ms": chance.choice([0, 1000])})
         self.do("PUT", "", self.terms)
@@ -168,7 +177,7 @@ class Sale:
         elif roll < 0.97 and name in self.specs:
             self.do("PUT", lot, self.specs[name] | {"description": f"Chip {self.keys}"})
         elif roll < 0.98:
-            self.do("PUT", "", self.terms | {"tax_bps": pick([0, 2000, 2500])})
+            self.do("PUT", "", self.terms | {"tax_bps": pick(TAX_BPS)})
         elif roll < 0.99:
             self.do("POST", "/pause", {})
             self.do("POST", f"{lot}/bids", {"amount": ask}, bidder)
