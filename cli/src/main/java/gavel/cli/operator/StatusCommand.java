@@ -283,7 +283,7 @@ public final class StatusCommand implements Callable<Integer> {
         view.getLackingPacksList(),
         survey.awaitedMembers(record.getShard()),
         survey.absentMembers(record.getShard()),
-        (int) Shards.salesIn(record),
+        Shards.salesIn(record),
         view.getOpenLots(),
         view.getUnsettledLots(),
         view.getAwaitsBooks(),

@@ -25,6 +25,8 @@ public final class LostSalePlaces {
   }
 
   /**
+   * Where one sale goes.
+   *
    * @param changes what the directory must apply
    * @param isAtHome false only if every shard is bound to another home
    */

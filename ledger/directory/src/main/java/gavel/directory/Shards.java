@@ -18,7 +18,7 @@ public final class Shards {
   private Shards() {}
 
   /** How many sales a shard has been given, apart from houses' profiles. */
-  public static long salesIn(ShardRecord shard) {
+  public static int salesIn(ShardRecord shard) {
     return shard.getSales() - shard.getProfilePlaces();
   }
 

@@ -277,7 +277,7 @@ class HomesTest {
     place("vey", ProfilePlaces.of("vey"));
     var all = Pull.getDefaultInstance().toByteString();
     Facts facts = DirectoryRecords.parse(Facts.parser(), cluster.directory.query(all));
-    assertThat(Recoveries.shards(facts.getFactsList()).stream().mapToLong(Shards::salesIn).sum())
+    assertThat(Recoveries.shards(facts.getFactsList()).stream().mapToInt(Shards::salesIn).sum())
         .isOne();
   }
 
