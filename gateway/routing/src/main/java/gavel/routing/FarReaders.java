@@ -42,7 +42,11 @@ final class FarReaders {
 
   List<String> salesIn(IntPredicate isShard) {
     return readAt.keySet().stream()
-        .filter(sale -> shards.holding(sale) instanceof ShardRoute shard && isShard.test(shard.id))
+        .filter(
+            sale -> {
+              ShardRoute shard = shards.holding(sale);
+              return shard != null && isShard.test(shard.id);
+            })
         .toList();
   }
 
@@ -51,7 +55,8 @@ final class FarReaders {
     long now = loop.millis();
     readAt.values().removeIf(at -> now - at >= Deadlines.VISIT);
     for (String sale : readAt.keySet()) {
-      if (shards.holding(sale) instanceof ShardRoute shard) {
+      ShardRoute shard = shards.holding(sale);
+      if (shard != null) {
         shards.use(shard, sale, now);
       }
     }
