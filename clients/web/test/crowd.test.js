@@ -3,6 +3,7 @@ import { test } from "node:test";
 import { setImmediate } from "node:timers/promises";
 import { Http } from "../src/client/http.js";
 import { connected } from "./connected.js";
+import { expectedToFail } from "./expected-failure.js";
 
 /** @import { TestContext } from "node:test" */
 
@@ -96,6 +97,15 @@ test("a watcher whose stream keeps falling silent dials less and less", (t) => {
   }
   assert.ok(sockets.length <= 1 + 2);
 });
+
+test(
+  "a frozen broadcaster's pages have dialled another within 2 s",
+  expectedToFail("they take 3 s to notice", async (/** @type {TestContext} */ t) => {
+    const { pass, dialled } = inCrowd(t);
+    pass(2000);
+    return () => assert.deepEqual(dialled(), ["b2"]);
+  }),
+);
 
 test("a watcher that has just returned bears with its broadcaster's silences", (t) => {
   const { stream, sockets, pass, dialled, refuse } = inCrowd(t, 0);

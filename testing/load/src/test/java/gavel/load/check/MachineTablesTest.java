@@ -38,6 +38,20 @@ class MachineTablesTest {
   }
 
   @Test
+  void aBidThatIsAbandonedOnPurposeHasNoReceiptTime(@TempDir Path folder) throws IOException {
+    SampleRun run = new SampleRun();
+    while (run.bids.size() % 10 != 0) {
+      run.refuse(0, 1, 1_000, "too_low", 1, 3_000);
+    }
+    run.place(0, 1, false, SampleRun.problem(503, "no_quorum"));
+
+    BidderTable.write(run.recording(), folder.resolve("bidders.csv"));
+
+    assertThat(run.bids.getLast().abandoned()).isTrue();
+    assertThat(Files.readString(folder.resolve("bidders.csv"))).doesNotContain("Infinity");
+  }
+
+  @Test
   void anErrorIsListedUnderItsServerAndTime(@TempDir Path folder) throws IOException {
     SampleRun run = new SampleRun();
     run.place(

@@ -215,6 +215,14 @@ class PageTest implements Client.Listener {
     assertThat(told).containsExactly("current");
   }
 
+  @Test
+  void aClockMayMoveAStateThatOnlyItsScoutSaw() {
+    page.opened(0, true);
+    hear("{'type':'clocks','lots':['2'],'from':[7],'versions':[8],'ends':[9]}");
+    assertThat(messages.violations()).isEmpty();
+    assertThat(page.board.version(2)).isOne();
+  }
+
   private int dialsInNineSeconds() {
     now = 0;
     Pages pages = new Pages(network, target);

@@ -20,11 +20,27 @@ class BrowserLineTest {
       "HTTP/1.1 201 Created\r\nContent-Length: 2\r\n\r\n{}".getBytes(US_ASCII);
 
   @Test
+  void aBidIsCopiedButNotItsCopy() throws Exception {
+    try (TlsServer server = new TlsServer()) {
+      Network network = networkOf(server);
+      Sender sender = new Sender.Program(network, "token");
+      Sending.Listener unheard = (_, _, _, _, _, _) -> {};
+      var line = new BrowserLine(network, 0, sender, unheard);
+      var copies = new Copies(network, unheard, _ -> sender, _ -> line);
+      Sending bid = RetriesTest.sending(0, 0);
+      Sending aside = bid.aside(0);
+      for (Sending sending : List.of(bid, aside)) {
+        line.send(sending);
+        copies.hurry(sending);
+      }
+      assertThat(List.of(bid.inFlight, aside.inFlight)).containsExactly(1, 0);
+    }
+  }
+
+  @Test
   void bidsTakeTheConnectionThatIsReadyWhileOthersWaitAtTheDoor() throws Exception {
     try (TlsServer server = new TlsServer()) {
-      var messages = new Messages(RetriesTest.WORKLOAD, server.reactor);
-      var network =
-          new Network(server.reactor, List.of(server.address), messages, new SplittableRandom(1));
+      Network network = networkOf(server);
       List<String> ends = new ArrayList<>();
       var line =
           new BrowserLine(
@@ -50,5 +66,14 @@ class BrowserLineTest {
       served.get().close();
       assertThat(ends).containsExactly("0 receipt", "1 receipt", "2 receipt");
     }
+  }
+
+  /** It stands for two gateways. */
+  private static Network networkOf(TlsServer server) {
+    return new Network(
+        server.reactor,
+        List.of(server.address, server.address),
+        new Messages(RetriesTest.WORKLOAD, server.reactor),
+        new SplittableRandom(1));
   }
 }
