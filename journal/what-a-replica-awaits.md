@@ -67,7 +67,7 @@ Every run now demands that each sale answers a new bid within 10 s of the last r
 ## What is left
 
 **No absence is confirmed while a spent one is replaced.** That takes three commits after a rebooted ledger is back. Receipts flow meanwhile, and `/readyz` fails. If either ledger reboots then, the shard waits for the absent one or a vouch, so a ledger that reboots in a loop can stop it.
-`ServingQuorumTest.aNodeThatRebootsAgainBeforeItIsReadyWaitsForTheAbsentOne` shows it.
+The last option below [has since been built](bugs/reboot-loop-beside-an-absent-ledger.md).
 
 | Option | Verdict |
 |---|---|

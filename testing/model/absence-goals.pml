@@ -15,6 +15,11 @@ byte reproven;
 /* The hard case: the other two end the absence. Run with SILENT=2. */
 #define noteProof() skip
 #define IS_GOAL (HAS_COMMITTED && entry[r[ME].commit].absent == 0)
+#elif defined(GOAL_RENEWED)
+/* A replica that had a release is proven without the absent, once a renewal has outdated that. */
+bit wasExcused;
+#define noteProof() wasExcused = wasExcused | (r[ME].excused && HAS(entry[0].released, ME))
+#define IS_GOAL wasExcused
 #elif defined(GOAL_LEFT)
 /* The leaver is proven without replica 2, and commits with it before replica 1 hears any more. */
 bit wasExcused;

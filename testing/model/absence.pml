@@ -14,13 +14,14 @@
  *          NO_COMMANDS (a leader logs only its first entry and changes, which stand for commands),
  *          LEAVE (there is no store, and replica 0 is the leaver; see leave.pml),
  *          KEEP (the absence is never changed),
+ *          RENEW (a confirmed absence may be renewed twice, which binds the released again),
  *          TWIN (replica 0 is started elsewhere, and later its first machine comes back, proven),
  *          TWO_LOSSES (replica 0 goes back, and replica 1 is emptied too).
  * Broken rules, each of which must fail:
  *          COUNT_ACK, COUNT_VOTE, GIVE_ACK, GIVE_VOTE, UNSYNCED_LEADER, UNCONFIRMED,
  *          CONFIRM_BY_QUORUM, END_AT_ONCE, END_UNCOMMITTED, RENAME_AT_ONCE, CHANGE_CONFIRMED,
  *          NO_STORE, OWN_RELEASE, READ_EARLY, ABSENT_SURVEYS, SKIP_PRESENT, NO_CLAIM, ONE_WORD,
- *          STORE_FORGETS.
+ *          STORE_FORGETS, RENEWAL_UNCONFIRMED, ONE_RENEWAL.
  * Goals, each of which must be reached: see absence-goals.pml.
  */
 
@@ -51,6 +52,34 @@ inline checkQuorums() {
 
 #define PRESENT(e) (entry[e].members & ~entry[e].absent)
 #define RELEASED(e) entry[entry[e].absence].released
+#ifdef RENEW
+#define RELEASED_AT(e, n) \
+  (n == 0 -> RELEASED(e) : entry[entry[e].absence].releasedAgain[n >> 1])
+#define RELEASED_NOW(e) RELEASED_AT(e, entry[e].renewals)
+#if defined(ONE_RENEWAL)
+#define COUNTS(e, n) (n >= entry[e].renewalsConfirmed && n <= entry[e].renewals)
+#elif defined(RENEWAL_UNCONFIRMED)
+#define COUNTS(e, n) (n >= entry[e].renewals)
+#else
+#define COUNTS(e, n) (n >= entry[e].renewalsConfirmed)
+#endif
+#define RELEASED_SINCE(e) \
+  ((COUNTS(e, 0) -> RELEASED(e) : 0) | (COUNTS(e, 1) -> RELEASED_AT(e, 1) : 0) | \
+   (COUNTS(e, 2) -> RELEASED_AT(e, 2) : 0))
+#define IS_RENEWING(e) (entry[e].renewals != entry[e].renewalsConfirmed)
+#define setRenewals(all, confirmedOnes) \
+  entry[made].renewals = all; entry[made].renewalsConfirmed = confirmedOnes
+#define inheritRenewals() setRenewals(entry[TIP].renewals, entry[TIP].renewalsConfirmed)
+#define confirmRenewals(is) \
+  entry[made].renewalsConfirmed = (is -> entry[made].renewals : entry[made].renewalsConfirmed)
+#else
+#define RELEASED_NOW(e) RELEASED(e)
+#define RELEASED_SINCE(e) RELEASED(e)
+#define IS_RENEWING(e) false
+#define setRenewals(all, confirmedOnes) skip
+#define inheritRenewals() skip
+#define confirmRenewals(is) skip
+#endif
 #ifdef LEAVE
 #include "leave.pml"
 #define BINDS(n) (n == 0)
@@ -61,7 +90,7 @@ inline checkQuorums() {
 #endif
 #define IS_BOUND(n) \
   (entry[LAST(n)].absent != 0 && BINDS(n) && \
-   (!HAS(RELEASED(LAST(n)), n) || IS_FENCED(n)))
+   (!HAS(RELEASED_NOW(LAST(n)), n) || IS_FENCED(n)))
 #define SHUNNED(n) (IS_BOUND(n) -> entry[LAST(n)].absent : 0)
 
 /* ---- What a bound replica withholds. ---- */
@@ -160,10 +189,11 @@ inline comeBack() {
 /* ---- The log: named, confirmed, withdrawn, ended. Each waits for the last to commit. ---- */
 
 #define AWAITS_CONFIRMATION(e) (entry[e].absent != 0 && !entry[e].confirmed)
+#define AWAITS_PLEDGES(e) (AWAITS_CONFIRMATION(e) || IS_RENEWING(e))
 
 /* A leader's `heard` is the proven members that have synced the last change. */
 #define WOULD_PLEDGE(t, e) \
-  (AWAITS_CONFIRMATION(tip[t]) && entry[e].change == entry[tip[t]].change && \
+  (AWAITS_PLEDGES(tip[t]) && entry[e].change == entry[tip[t]].change && \
    HAS(PRESENT(e), ME))
 
 inline inheritAbsence() {
@@ -171,6 +201,7 @@ inline inheritAbsence() {
   entry[made].absence = entry[TIP].absence;
   entry[made].absent = entry[TIP].absent;
   entry[made].confirmed = entry[TIP].confirmed;
+  inheritRenewals();
   markEntry()
 }
 
@@ -196,14 +227,28 @@ inline changeMembers(newVoters, newMembers) {
 
 inline setConfirmed(isConfirmed) {
   logChange(entry[TIP].voters, entry[TIP].members, isConfirmed);
+  confirmRenewals(isConfirmed);
   commitFor(ME)
 }
+
+#ifdef RENEW
+inline renew() {
+  logChange(entry[TIP].voters, entry[TIP].members, 1);
+  entry[made].renewals++;
+  commitFor(ME)
+}
+#define RENEW_STEPS \
+  STEP(MAY_APPEND && SETTLED && entry[TIP].confirmed && entry[TIP].renewals < 2, renew())
+#else
+#define RENEW_STEPS
+#endif
 
 /* Naming nobody ends the absence. */
 inline name(set) {
   logChange(entry[TIP].voters, entry[TIP].members, 0);
   entry[made].absent = set;
   entry[made].absence = (set == 0 -> 0 : made);
+  setRenewals(0, 0);
   commitFor(ME)
 }
 
@@ -227,7 +272,7 @@ inline name(set) {
 #else
 #define ALL_PLEDGED ((PRESENT(TIP) & ~r[ME].heard) == 0)
 #endif
-#define MAY_CONFIRM (MAY_EDIT && SETTLED && AWAITS_CONFIRMATION(TIP) && ALL_PLEDGED)
+#define MAY_CONFIRM (MAY_EDIT && SETTLED && AWAITS_PLEDGES(TIP) && ALL_PLEDGED)
 
 #define MAY_WITHDRAW (MAY_EDIT && SETTLED && entry[TIP].confirmed)
 
@@ -243,7 +288,16 @@ inline name(set) {
 
 #define MAY_RELEASE (HAS(RELEASERS, ME) && r[ME].proven && IS_BOUND(ME) && !IS_FENCED(ME))
 inline release() {
+#ifdef RENEW
+  if
+  :: entry[LAST(ME)].renewals == 0 -> RELEASED(LAST(ME)) = RELEASED(LAST(ME)) | BIT(ME)
+  :: else ->
+     entry[entry[LAST(ME)].absence].releasedAgain[entry[LAST(ME)].renewals >> 1] =
+       RELEASED_NOW(LAST(ME)) | BIT(ME)
+  fi;
+#else
   RELEASED(LAST(ME)) = RELEASED(LAST(ME)) | BIT(ME);
+#endif
   if
   :: r[ME].role == LEADER -> commitFor(ME)
   :: else
@@ -296,7 +350,7 @@ byte readAtStart[REPLICAS];
 #elif defined(READ_EARLY)
 #define NONE_RELEASED ((readAtStart[ME] & r[ME].doubted) == 0)
 #else
-#define NONE_RELEASED ((RELEASED(BEST) & r[ME].doubted & PRESENT(BEST)) == 0)
+#define NONE_RELEASED ((RELEASED_SINCE(BEST) & r[ME].doubted & PRESENT(BEST)) == 0)
 #endif
 
 /* This guard only withholds, and only TWO_LOSSES needs it, so the other searches do without. */
@@ -363,6 +417,7 @@ inline beginLed() {
   STEP(MAY_CONFIRM, setConfirmed(1)) \
   STEP(MAY_WITHDRAW, setConfirmed(0)) \
   STEP(MAY_END, name(0)) \
+  RENEW_STEPS \
   RELEASE_STEPS \
   STEP(MAY_FORGET, entry[0].released = entry[0].released & ~BIT(ME)) \
   STEP(MAY_EXCUSE, excuse()) \

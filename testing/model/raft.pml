@@ -59,6 +59,11 @@ typedef Entry {
   byte absent;
   byte released; /* in the store: who is no longer bound by the absence that this entry named */
 #endif
+#ifdef RENEW
+  unsigned renewals : 2;
+  unsigned renewalsConfirmed : 2;
+  byte releasedAgain[2]; /* as `released`, after the first and second renewals */
+#endif
 }
 
 typedef Replica {

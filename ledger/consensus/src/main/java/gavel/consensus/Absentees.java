@@ -30,15 +30,30 @@ final class Absentees {
 
   /** Whether the two name the same members, and bind the same. */
   static boolean areAlike(Absence logged, Absence wanted) {
-    return logged.toBuilder().clearId().clearConfirmed().clearNamed().build().equals(wanted);
+    Absence.Builder plain = logged.toBuilder().clearId().clearConfirmed().clearNamed();
+    return plain.clearRenewals().clearRenewalsConfirmed().build().equals(wanted);
+  }
+
+  /** Whether every present member has synced it, and its last renewal. */
+  static boolean isFullyConfirmed(Absence absence) {
+    return absence.getConfirmed() && absence.getRenewalsConfirmed() == absence.getRenewals();
+  }
+
+  static Membership renewed(Membership members) {
+    Membership.Builder next = members.toBuilder();
+    next.getAbsenceBuilder().setRenewals(members.getAbsence().getRenewals() + 1);
+    return next.build();
   }
 
   static Membership confirmed(Membership members, boolean confirmed) {
-    return members.hasAbsence()
-        ? members.toBuilder()
-            .setAbsence(members.getAbsence().toBuilder().setConfirmed(confirmed))
-            .build()
-        : members;
+    if (!members.hasAbsence()) {
+      return members;
+    }
+    Absence.Builder absence = members.getAbsence().toBuilder().setConfirmed(confirmed);
+    if (confirmed) {
+      absence.setRenewalsConfirmed(absence.getRenewals());
+    }
+    return members.toBuilder().setAbsence(absence).build();
   }
 
   static Membership with(Membership members, Absence wanted, long id) {

@@ -299,8 +299,10 @@ final class Leader implements RoleState {
     return result;
   }
 
-  /** Takes one step: withdraws what is confirmed, names the absent or nobody, or confirms. */
-  ChangeStatus setAbsence(Absence wanted) {
+  /**
+   * Takes one step: renews or withdraws what is confirmed, names the absent or nobody, or confirms.
+   */
+  ChangeStatus setAbsence(Absence wanted, boolean mayRenew) {
     Membership members = log.membership();
     if (wanted.getAbsentList().contains(state.self)
         || (wanted.getAbsentCount() > 0) != (wanted.hasStore() || wanted.hasLeaver())) {
@@ -313,9 +315,15 @@ final class Leader implements RoleState {
       if (!hasLiveQuorum(next, voter -> !Absentees.isAbsent(next, voter))) {
         return ChangeStatus.NOT_READY;
       }
+      if (mayRenew
+          && logged.getConfirmed()
+          && logged.hasStore()
+          && Absentees.areAlike(logged, wanted)) {
+        return renew();
+      }
       return change(logged.getConfirmed() ? members : next);
     }
-    if (!members.hasAbsence() || logged.getConfirmed()) {
+    if (!members.hasAbsence() || Absentees.isFullyConfirmed(logged)) {
       return ChangeStatus.ALREADY_SO;
     }
     if (isBusy()) {
@@ -325,6 +333,15 @@ final class Leader implements RoleState {
       return ChangeStatus.NOT_READY;
     }
     state.append(Entry.newBuilder().setMembership(Absentees.confirmed(members, true)));
+    return ChangeStatus.STARTED;
+  }
+
+  /** With a withdrawal and a new absence, a reboot in between would need the absent. */
+  private ChangeStatus renew() {
+    if (isBusy()) {
+      return ChangeStatus.BUSY;
+    }
+    state.append(Entry.newBuilder().setMembership(Absentees.renewed(log.membership())));
     return ChangeStatus.STARTED;
   }
 
@@ -352,7 +369,7 @@ final class Leader implements RoleState {
     return state.isReleased()
         || (members.hasAbsence()
             && peers.values().stream()
-                .anyMatch(it -> it.hasReleased(members.getAbsence().getId())));
+                .anyMatch(it -> it.hasReleased(Raft.bindingOf(members.getAbsence()))));
   }
 
   private boolean hasSyncedMembership(String name) {

@@ -225,9 +225,15 @@ public final class Raft {
    * until that is already so, and again after any release.
    *
    * @param wanted has no id, and is not confirmed
+   * @param mayRenew whether every replica knows of renewals
    */
-  public ChangeStatus setAbsence(Absence wanted) {
-    return asLeader(leader -> leader.setAbsence(wanted));
+  public ChangeStatus setAbsence(Absence wanted, boolean mayRenew) {
+    return asLeader(leader -> leader.setAbsence(wanted, mayRenew));
+  }
+
+  /** Stands for an absence as it was last renewed, which is what a release ends. */
+  public static long bindingOf(Absence absence) {
+    return absence.getId() + absence.getRenewals();
   }
 
   /** The absence from which this replica could be released, by a write to its store. */
@@ -248,7 +254,9 @@ public final class Raft {
   /** The members without which this replica could be proven again, were it to reboot now. */
   public List<String> excused() {
     Absence absence = log.membership().getAbsence();
-    return absence.getConfirmed() && state.isBound() && log.membershipIndex() <= log.commit()
+    return Absentees.isFullyConfirmed(absence)
+            && state.isBound()
+            && log.membershipIndex() <= log.commit()
         ? absence.getAbsentList()
         : List.of();
   }
@@ -259,8 +267,8 @@ public final class Raft {
   }
 
   /** Reports that the store has this replica's release, and no later generation's claim. */
-  public void release(long absence) {
-    state.release(absence);
+  public void release(Absence absence) {
+    state.release(bindingOf(absence));
     if (state.roleState() instanceof Leader leader) {
       leader.recount();
     }
@@ -272,7 +280,10 @@ public final class Raft {
         : Optional.empty();
   }
 
-  /** Gives the members whose releases the store had, when it was read after the query was made. */
+  /**
+   * Gives the members that had a release since the last confirmed renewal, when the store was read
+   * after the query was made.
+   */
   public void answer(ReleaseQuery query, Set<String> released) {
     if (state.roleState() instanceof Recovering recovering) {
       recovering.answer(query, released);
@@ -308,7 +319,7 @@ public final class Raft {
       return false;
     }
     state.observeTerm(waiver.getTerm());
-    state.release(absence.getId());
+    state.release(bindingOf(absence));
     return true;
   }
 

@@ -117,7 +117,7 @@ final class RaftState {
 
   boolean isReleased() {
     return log.membership().hasAbsence()
-        && log.membership().getAbsence().getId() == state.getReleased();
+        && Raft.bindingOf(log.membership().getAbsence()) == state.getReleased();
   }
 
   /** Whether this replica gives that one no vote or acknowledgement, and counts none from it. */
@@ -125,9 +125,9 @@ final class RaftState {
     return Absentees.isAbsent(log.membership(), name) && isBound();
   }
 
-  void release(long id) {
-    if (isBound() && log.membership().getAbsence().getId() == id) {
-      update(state.toBuilder().setReleased(id));
+  void release(long binding) {
+    if (isBound() && Raft.bindingOf(log.membership().getAbsence()) == binding) {
+      update(state.toBuilder().setReleased(binding));
     }
   }
 

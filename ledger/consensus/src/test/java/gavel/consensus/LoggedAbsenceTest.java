@@ -166,7 +166,7 @@ class LoggedAbsenceTest {
   @Test
   void anAbsenceThatOnlyTheLeaderHoldsExcusesNobody() {
     group.cut("A", "BC");
-    assertThat(group.raft("A").setAbsence(Store.absenceOf(List.of("C"))))
+    assertThat(group.raft("A").setAbsence(Store.absenceOf(List.of("C")), true))
         .isEqualTo(ChangeStatus.STARTED);
     group.await(() -> group.leaders().equals("B"));
     group.propose("B", "bid");
@@ -181,7 +181,7 @@ class LoggedAbsenceTest {
   void anAbsenceEndsOnlyOnceItsWithdrawalHasCommitted() {
     logAbsence("C");
     isolate("B");
-    group.raft("A").setAbsence(Absence.getDefaultInstance());
+    group.raft("A").setAbsence(Absence.getDefaultInstance(), true);
 
     group.propose("A", "bid");
     group.run(ELECTION_TICKS / 2);
@@ -216,6 +216,49 @@ class LoggedAbsenceTest {
     group.reboot("B");
 
     assertGoesOnWith();
+  }
+
+  @Test
+  void anAbsenceStaysInForceWhileItIsRenewed() {
+    beginARenewalFor("A");
+    group.run(ELECTION_TICKS);
+    group.reboot("B");
+
+    assertGoesOnWith();
+  }
+
+  @Test
+  void aReleaseCountsUntilTheRenewalIsConfirmed() {
+    beginARenewalFor("A");
+    group.run(ELECTION_TICKS);
+    group.reboot("A");
+
+    assertStaysUnproven("A");
+  }
+
+  @Test
+  void aReleaseAfterARenewalCountsThoughNoFellowSawThat() {
+    int before = group.machine("A").savesOnDisk();
+    logAbsence("C");
+    store.release(group.machine("B")).run();
+    group.run(ELECTION_TICKS);
+    isolate("B");
+    assertThat(group.raft("A").setAbsence(Store.absenceOf(List.of("C")), true))
+        .isEqualTo(ChangeStatus.STARTED);
+    goOnWithoutB();
+    group.machine("A").rollBack(before);
+    group.machine("A").start();
+    isolate("C");
+
+    assertStaysUnproven("A");
+  }
+
+  private void beginARenewalFor(String released) {
+    logAbsence("C");
+    group.run(ELECTION_TICKS);
+    store.release(group.machine(released)).run();
+    Absence same = Store.absenceOf(List.of("C"));
+    group.await(() -> group.raft("A").setAbsence(same, true) == ChangeStatus.STARTED);
   }
 
   @Test
@@ -265,7 +308,7 @@ class LoggedAbsenceTest {
     group.heal();
     group.await(
         () -> {
-          leader.setAbsence(same);
+          leader.setAbsence(same, true);
           return !leader.membership().hasAbsence();
         });
   }
@@ -324,7 +367,7 @@ class LoggedAbsenceTest {
   }
 
   private void log(Absence wanted) {
-    group.await(() -> group.raft("A").setAbsence(wanted) == ChangeStatus.ALREADY_SO);
+    group.await(() -> group.raft("A").setAbsence(wanted, true) == ChangeStatus.ALREADY_SO);
   }
 
   private void goOnWithoutB() {

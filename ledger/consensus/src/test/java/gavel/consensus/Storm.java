@@ -152,7 +152,7 @@ final class Storm {
   /** Often leaves the log as it is, so that an absence outlasts the exile. */
   private void logAbsence(Machine machine) {
     Absence logged = machine.raft().membership().getAbsence();
-    if (logged.getConfirmed() && random.nextInt(20) != 0) {
+    if (Absentees.isFullyConfirmed(logged) && random.nextInt(20) != 0) {
       return;
     }
     Absence wanted = Store.absenceOf(exiles);
@@ -160,7 +160,7 @@ final class Storm {
       boolean stays = logged.hasLeaver() && !logged.getConfirmed();
       wanted = wanted.toBuilder().setLeaver(stays ? logged.getLeaver() : anyName()).build();
     }
-    machine.raft().setAbsence(wanted);
+    machine.raft().setAbsence(wanted, random.nextInt(4) != 0);
   }
 
   private void takeStoreReply(Consumer<Runnable> use) {
@@ -234,8 +234,10 @@ final class Storm {
     group.running().stream()
         .filter(this::lacksAVoter)
         .map(Machine::raft)
-        .forEach(raft -> raft.release(raft.membership().getAbsence().getId()));
-    group.running().forEach(machine -> machine.raft().setAbsence(Absence.getDefaultInstance()));
+        .forEach(raft -> raft.release(raft.membership().getAbsence()));
+    group
+        .running()
+        .forEach(machine -> machine.raft().setAbsence(Absence.getDefaultInstance(), true));
     return group.isLevel() && !group.raft(group.leaders()).membership().hasAbsence();
   }
 

@@ -18,7 +18,6 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -300,25 +299,27 @@ class ServingQuorumTest {
     trio.awaitReady(trio.a);
   }
 
-  /** An open bug: no absence is confirmed while a spent one is being replaced. */
-  @Test
-  @Tag("known-limit")
-  void aNodeThatRebootsAgainBeforeItIsReadyWaitsForTheAbsentOne() {
-    var trio = new Trio(0, ServingQuorumTest::scatter);
+  /** Each reboot falls in another step of binding its fellow again, which had been released. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3})
+  void aNodeThatRebootsInALoopNeedsNoAbsentOne(int seed) {
+    var trio = new Trio(seed, ServingQuorumTest::scatter);
     trio.c.stop(false);
     trio.run(ABSENT_MILLIS + 2000);
-    trio.a.stop(false);
-    trio.run(3000);
-    trio.a.start();
-    trio.sale.await(() -> Cluster.replicasOn(trio.b).stream().anyMatch(ReplicaStatus::getChanging));
-    assertThat(isReady(trio.a)).isFalse();
+    for (int delay = 0; delay <= 1200; delay += 150) {
+      trio.a.stop(false);
+      trio.run(3000);
+      trio.a.start();
+      trio.sale.await(
+          () -> Cluster.replicasOn(trio.b).stream().anyMatch(ReplicaStatus::getChanging));
+      trio.run(delay);
+    }
+    trio.assertReceiptWithin(10_000);
 
-    trio.a.stop(false);
-    trio.a.start();
-    trio.run(30_000);
-
-    assertThat(waitsOn(trio.a)).anyMatch(it -> it.getNodesList().contains(trio.c.name));
-    trio.c.start();
+    trio.awaitReady(trio.a);
+    trio.awaitReady(trio.b);
+    trio.b.stop(false);
+    trio.b.start();
     trio.assertReceiptWithin(10_000);
   }
 

@@ -19,6 +19,7 @@ import java.util.stream.Collectors;
  *
  * <pre>
  * release-NODE            that node may have made a quorum with the absent
+ * release-NODE-RENEWAL    likewise, after that renewal
  * claim-NODE-GENERATION   that generation may have been proven without them
  * probe-NODE              under the id 0, which no absence has: that node could write
  * </pre>
@@ -27,7 +28,8 @@ record AbsenceRecords(ObjectStore store, ObjectNames names, String node) {
   /** Writes the release, and returns the node's latest generation that has a claim, or 0. */
   long release(Absence absence) throws IOException {
     String claims = claims(absence);
-    List<String> found = writeAndList(absence, releaseBy(node, absence));
+    String renewal = absence.getRenewals() == 0 ? "" : "-" + hex(absence.getRenewals());
+    List<String> found = writeAndList(absence, releaseBy(node, absence) + renewal);
     requireOpen(absence.getStore());
     return found.stream()
         .filter(name -> name.startsWith(claims))
@@ -35,7 +37,7 @@ record AbsenceRecords(ObjectStore store, ObjectNames names, String node) {
         .reduce(0, Math::max);
   }
 
-  /** Writes the claim, and returns those of the members that have a release. */
+  /** Writes the claim, and returns those of the members that have a release which counts. */
   Set<String> claim(int shard, ReleaseQuery query, long generation) throws IOException {
     Absence absence = query.absence();
     List<String> found = writeAndList(absence, claims(absence) + hex(generation));
@@ -72,8 +74,17 @@ record AbsenceRecords(ObjectStore store, ObjectNames names, String node) {
 
   private Set<String> released(Collection<String> members, Absence absence, List<String> found) {
     return members.stream()
-        .filter(member -> found.contains(releaseBy(member, absence)))
+        .filter(member -> hasRelease(member, absence, found))
         .collect(Collectors.toSet());
+  }
+
+  private boolean hasRelease(String member, Absence absence, List<String> found) {
+    String first = releaseBy(member, absence);
+    return (absence.getRenewalsConfirmed() == 0 && found.contains(first))
+        || found.stream()
+            .filter(name -> name.startsWith(first + "-"))
+            .mapToLong(name -> ObjectNames.parse(name.substring(first.length() + 1)))
+            .anyMatch(renewal -> renewal >= absence.getRenewalsConfirmed());
   }
 
   private String releaseBy(String member, Absence absence) {

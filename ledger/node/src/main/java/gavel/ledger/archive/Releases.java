@@ -149,14 +149,15 @@ public final class Releases {
 
   /**
    * It does not wait for the absent to return, since the store may be down by then. A write that
-   * failed may have taken effect, so it is finished, and the leader then names a new absence.
+   * failed may have taken effect, so it is finished, and the leader then renews the absence.
    */
   private boolean wantsRelease(Raft raft, Shard shard, boolean isShuttingDown) {
     boolean isAlone =
         silences.now() - shard.unblockedAt >= Deadlines.USUAL_FAILOVER
             || (raft.leader() == null && longestStall(raft.present()) >= Deadlines.STALE);
     return raft.releasable().isPresent()
-        && (shard.tried == raft.membership().getAbsence().getId() || (isAlone && !isShuttingDown));
+        && (shard.tried == Raft.bindingOf(raft.membership().getAbsence())
+            || (isAlone && !isShuttingDown));
   }
 
   /** A store that has lost the release gets it again. */
@@ -167,7 +168,7 @@ public final class Releases {
   private void release(Archive in, Replica replica, Shard shard, Absence absence) {
     AbsenceRecords records = records(in);
     long incarnation = replica.raft().incarnation();
-    shard.tried = absence.getId();
+    shard.tried = Raft.bindingOf(absence);
     call(
         in,
         shard.calls,
@@ -180,7 +181,7 @@ public final class Releases {
             if (!replica.raft().isReleased()) {
               LOG.atInfo().addKeyValue("shard", replica.shard()).log("counting the absent again");
             }
-            replica.drive(raft -> raft.release(absence.getId()));
+            replica.drive(raft -> raft.release(absence));
           }
         });
   }

@@ -25,6 +25,9 @@ public final class AbsenceLogger {
   /** An older node would acknowledge an absence, and not be bound by it. */
   public static final int FORMAT = 6;
 
+  /** An older node would stay released through a renewal. */
+  private static final int RENEWING_FORMAT = 7;
+
   private final String self;
   private final Silences silences;
   private final Leave leave;
@@ -77,11 +80,12 @@ public final class AbsenceLogger {
   /** Moves the log one entry on, and returns whether no absence is left half made or spent. */
   private boolean step(Replica replica) {
     Raft raft = replica.raft();
-    ChangeStatus status = raft.setAbsence(wanted(replica));
+    ChangeStatus status =
+        raft.setAbsence(wanted(replica), replica.state().format() >= RENEWING_FORMAT);
     if (status == ChangeStatus.STARTED) {
       replica.wake();
       Absence logged = raft.membership().getAbsence();
-      if (logged.getConfirmed() || logged.getAbsentCount() == 0) {
+      if ((logged.getConfirmed() && logged.getRenewals() == 0) || logged.getAbsentCount() == 0) {
         LOG.atInfo()
             .addKeyValue("shard", replica.shard())
             .addKeyValue("nodes", logged.getAbsentList())
