@@ -77,10 +77,10 @@ class QuickRefusalTest {
   void bidsThatAreAlikeAreEachRefusedWithTheirOwnValues() {
     var random = new Random(2);
     for (int i = 0; i < 5000; i++) {
-      String text = "{'type':'bid','key':'%s','amount':%d,'lot':'%d','sale':'s'}";
       String key = "k".repeat(1 + random.nextInt(40));
       byte[] bid =
-          text.formatted(key, 1 + random.nextLong(1L << random.nextInt(40)), i / 7)
+          "{'type':'bid','key':'%s','amount':%d,'lot':'%d','sale':'s'}"
+              .formatted(key, 1 + random.nextLong(1L << random.nextInt(40)), i / 7)
               .replace('\'', '"')
               .getBytes(UTF_8);
       Failure why = random.nextBoolean() ? Failure.OVERLOADED : Failure.NO_QUORUM;
