@@ -213,3 +213,26 @@ test("a waiting read goes to a gateway once the page has a bid in hand", async (
   await wait(0.5);
   assert.equal(fetched(), 1);
 });
+
+for (const [who, pingedAfter] of Object.entries({ watcher: 6500, bidder: 2500 })) {
+  test(`in a lull, a ${who} pings after ${pingedAfter} ms and finds a silence soon after`, (t) => {
+    const { stream, sockets, pass, holdBid } = inCrowd(t);
+    if (who === "bidder") holdBid();
+    const pings = () => sockets[0].sent.filter(({ type }) => type === "ping").length;
+    sockets[0].say({ type: "lull", ms: 6000 });
+    pass(pingedAfter - 100);
+    assert.deepEqual([pings(), stream.stale], [0, false]);
+    pass(200);
+    assert.deepEqual([pings(), stream.stale], [1, false]);
+    pass(600);
+    assert.ok(stream.stale);
+  });
+}
+
+test("an update ends a lull", (t) => {
+  const { stream, sockets, pass } = inCrowd(t);
+  sockets[0].say({ type: "lull", ms: 6000 });
+  sockets[0].say({ type: "lot", lot: "1", version: 8, sent_at: stream.clock.now() });
+  pass(3200);
+  assert.ok(stream.stale);
+});

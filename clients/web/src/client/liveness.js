@@ -1,6 +1,8 @@
 /** @import { Clock } from "./clock.js" */
 
-/** A gateway writes to a stream that watches something every 2 s, so one this quiet is pinged. */
+/** A gateway writes to a stream that watches something this often, unless it announces a lull. */
+const BEAT_MS = 2000;
+/** One that is this quiet is pinged. */
 const QUIET_MS = 2500;
 const SILENCE_MS = 3000;
 /** Any stream is pinged this often, for its clock, and so that a hidden tab finds a dead gateway. */
@@ -29,6 +31,8 @@ export class Liveness {
   #pingedAt = this.#heardAt;
   #wallAhead = Date.now() - performance.now();
   #wokeAt = 0;
+  /** When the gateway's lull ends. An update ends it sooner. */
+  #lullUntil = -Infinity;
   #spoken = false;
   /** Whether nothing has been heard since the last ping. */
   #pinged = false;
@@ -64,12 +68,14 @@ export class Liveness {
 
   /**
    * Takes any message.
-   * @param {{type?: string, id?: number, server_time?: string, sent_at?: number}} message
+   * @param {{type?: string, id?: number, server_time?: string, sent_at?: number, ms?: number}} message
    */
-  hear({ type, id = 0, server_time = "", sent_at }) {
+  hear({ type, id = 0, server_time = "", sent_at, ms = 0 }) {
     const now = (this.#heardAt = performance.now());
     this.#spoken = true;
     this.#pinged = this.faltering = false;
+    if (type === "lull") this.#lullUntil = now + ms;
+    if (type === "lot" && sent_at) this.#lullUntil = -Infinity;
     if (type === "pong") {
       this.#pings = this.#pings.filter((sent) => sent > id);
       if (now - id < LAG_MS) this.#delay = 0;
@@ -88,7 +94,9 @@ export class Liveness {
   isSilent(watching, isUrgent) {
     const now = performance.now();
     this.#noticeSleep(now);
-    const [quiet, sincePing] = [now - this.#heardAt, now - this.#pingedAt];
+    const lulled = this.#lullUntil - BEAT_MS > this.#heardAt && !isUrgent();
+    const quiet = now - (lulled ? this.#lullUntil - BEAT_MS : this.#heardAt);
+    const sincePing = now - this.#pingedAt;
     if (!this.#spoken) return quiet >= (isUrgent() ? FIRST_WORD_MS : PATIENT_FIRST_WORD_MS);
     // A hidden tab's timers are slow, so a long quiet alone shows nothing.
     if (this.#pinged)

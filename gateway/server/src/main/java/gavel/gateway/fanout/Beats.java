@@ -1,5 +1,6 @@
 package gavel.gateway.fanout;
 
+import gavel.gateway.json.JsonWriter;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,7 +16,19 @@ import java.util.stream.Stream;
  */
 final class Beats {
   static final int QUIET_ROUNDS = 4;
-  private static final int TICKS_A_ROUND = (int) (500 / Fanout.TICK_MILLIS);
+  private static final int ROUND_MILLIS = 500;
+  private static final int TICKS_A_ROUND = (int) (ROUND_MILLIS / Fanout.TICK_MILLIS);
+
+  /**
+   * While a crowd arrives, a client that knows of lulls is told to expect no beat for this long.
+   * Beats would take half of a small machine. See journal/a-pages-return.md.
+   */
+  static final int LULL_ROUNDS = 12;
+
+  static final byte[] LULL =
+      Frames.text(
+          JsonWriter.object(
+              out -> out.text("type", "lull").number("ms", LULL_ROUNDS * ROUND_MILLIS)));
 
   /** A beat that the sweep has not reached by then goes ahead of it. */
   private static final long PATIENCE_TICKS = 200 / Fanout.TICK_MILLIS;

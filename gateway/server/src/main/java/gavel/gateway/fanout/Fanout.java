@@ -37,6 +37,7 @@ public final class Fanout {
 
   final Loop loop;
   final Upstream upstream;
+  final Pressure input;
   final WriteBuffer buffer;
   final ClientMemory memory;
   final int mostWatches;
@@ -72,6 +73,7 @@ public final class Fanout {
       FanoutMetrics metrics) {
     this.loop = loop;
     this.upstream = upstream;
+    this.input = input;
     this.buffer = buffer;
     this.memory = memory;
     this.mostWatches = mostWatches;
@@ -79,7 +81,7 @@ public final class Fanout {
     sweeper = new Sweeper(loop, input, balance, buffer, metrics);
     suspends = new Suspends(loop, upstream::serverTimeHeardAt);
     pongs = new Pongs(upstream, suspends);
-    farClocks = new FarClocks(this, input);
+    farClocks = new FarClocks(this);
     loop.every(TICK_MILLIS, this::tick);
     loop.steadily(TICK_MILLIS, beats::tick);
   }

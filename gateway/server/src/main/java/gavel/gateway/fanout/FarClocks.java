@@ -1,6 +1,5 @@
 package gavel.gateway.fanout;
 
-import gavel.gateway.admission.Pressure;
 import gavel.protocol.auction.LotView;
 import java.util.LinkedHashSet;
 import java.util.Set;
@@ -17,19 +16,17 @@ final class FarClocks {
   static final long FAR_MILLIS = LONGEST_MILLIS + 20_000;
 
   private final Fanout lane;
-  private final Pressure input;
   private final Set<Feed> untold = new LinkedHashSet<>();
   private long since;
 
-  FarClocks(Fanout lane, Pressure input) {
+  FarClocks(Fanout lane) {
     this.lane = lane;
-    this.input = input;
   }
 
   /** Returns whether the feed's onlookers will be woken later, for a change of only its clock. */
   boolean putOff(Feed feed, LotView last, LotView next) {
     boolean mayWait =
-        input.isCrowdArriving()
+        lane.input.isCrowdArriving()
             && last.getPausedAt() == next.getPausedAt()
             && next.getEndsAt() > last.getEndsAt()
             && last.getEndsAt() - lane.upstream.serverTime() > FAR_MILLIS;
@@ -42,7 +39,7 @@ final class FarClocks {
 
   void tick() {
     if (!untold.isEmpty()
-        && (!input.isCrowdArriving() || lane.loop.millis() - since >= LONGEST_MILLIS)) {
+        && (!lane.input.isCrowdArriving() || lane.loop.millis() - since >= LONGEST_MILLIS)) {
       untold.forEach(Feed::wakeCrowd);
       untold.clear();
     }

@@ -55,7 +55,7 @@ public final class Screen extends Recipient {
   /** The id of the last join, until a pong can bear its sale's time. */
   private @Nullable String joinId;
 
-  /** How often {@link Beats} has come by since the client was last sent the time. */
+  /** How often {@link Beats} has come by since the client was last sent the time, less any lull. */
   private int quietRounds;
 
   private boolean ended;
@@ -102,7 +102,7 @@ public final class Screen extends Recipient {
     takesClocks = true;
   }
 
-  /** Its client knows the messages of {@link Touch}. */
+  /** Its client knows the messages of {@link Touch}, and lulls. */
   public void allowTouch() {
     if (touch == null) {
       touch = new Touch(lane, this);
@@ -361,10 +361,19 @@ public final class Screen extends Recipient {
         pong(joinId);
       }
       joinId = null;
+      announceAnyLull();
     }
     if (quietRounds >= Beats.QUIET_ROUNDS && !ended && lane.suspends.isSureOfTime()) {
       append(PublicMessages.beat(lane.pongs.timeFor(watches.sales())));
       quietRounds = 0;
+      announceAnyLull();
+    }
+  }
+
+  private void announceAnyLull() {
+    if (touch != null && lane.input.isCrowdArriving()) {
+      append(Beats.LULL);
+      quietRounds = Beats.QUIET_ROUNDS - Beats.LULL_ROUNDS;
     }
   }
 

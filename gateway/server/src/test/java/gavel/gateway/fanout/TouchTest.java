@@ -24,6 +24,10 @@ class TouchTest {
   private final FakeSockets sockets = new FakeSockets();
   private final Fanout fanout = lane.fanout(sockets, new ClientMemory(1 << 30));
 
+  TouchTest() {
+    lane.crowdArrives = () -> false;
+  }
+
   private final class Page {
     final FakeSockets.Socket socket = sockets.new Socket(this::take);
     final Screen screen = fanout.open(socket, this::newWatch);

@@ -23,6 +23,7 @@ import tools.jackson.databind.node.MissingNode;
  * stream. The times are those of {@code client/liveness.js}.
  */
 final class JoiningPage extends Page {
+  private static final long BEAT_MICROS = 2_000_000;
   private static final long QUIET_MICROS = 2_500_000;
   private static final long REST_MICROS = 60_000_000;
   private static final long FIRST_WORD_MICROS = 8_000_000;
@@ -44,6 +45,7 @@ final class JoiningPage extends Page {
   private long openedAt;
   private boolean wasScouted;
   private long delay;
+  private long lullUntil = -NEVER;
   private long clockError = NEVER / 2;
 
   JoiningPage(Pages pages, Visit visit, Client.Listener listener) {
@@ -54,6 +56,7 @@ final class JoiningPage extends Page {
   void greet(boolean scouted) {
     openedAt = heardAt;
     wasScouted = scouted;
+    lullUntil = -NEVER;
     delay = 0;
     board.forgetStandings();
     if (scouted) {
@@ -113,7 +116,11 @@ final class JoiningPage extends Page {
 
   @Override
   boolean isPingDue(long now) {
-    return now - pingedAt >= REST_MICROS || now - heardAt >= QUIET_MICROS;
+    return now - pingedAt >= REST_MICROS || now - quietSince() >= QUIET_MICROS;
+  }
+
+  private long quietSince() {
+    return lullUntil > heardAt + BEAT_MICROS && !isUrgent() ? lullUntil - BEAT_MICROS : heardAt;
   }
 
   @Override
@@ -122,7 +129,7 @@ final class JoiningPage extends Page {
       return now - heardAt >= (isUrgent() ? FIRST_WORD_MICROS : PATIENT_FIRST_WORD_MICROS);
     }
     return pinged
-        && now - heardAt >= SILENCE_MICROS
+        && now - quietSince() >= SILENCE_MICROS
         && now - pingedAt >= SILENCE_MICROS - QUIET_MICROS;
   }
 
@@ -172,6 +179,7 @@ final class JoiningPage extends Page {
       return;
     }
     hotUntil = heardAt + HOT_MICROS;
+    lullUntil = -NEVER;
     for (Message base : bases) {
       if (base != null && base.ref() == update.ref()) {
         super.receive(messages.expand(base, update));
@@ -186,6 +194,7 @@ final class JoiningPage extends Page {
     switch (message.type()) {
       case "same" -> forEach(pages.lotsOf(message), lot -> takeSame(lot, message));
       case "clocks" -> pages.clocksOf(message).forEach(clock -> takeClock(clock, message));
+      case "lull" -> lullUntil = heardAt + 1000 * message.json().path("ms").asLong();
       case "signed_in" -> board.signedIn(message);
       case "answer" -> takeAnswer(message.json());
       default -> {
