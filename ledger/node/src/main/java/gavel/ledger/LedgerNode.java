@@ -144,6 +144,9 @@ public final class LedgerNode implements Link.Listener {
         new SnapshotSender(loop, random, disk.database(), peers, settings.snapshotChunkBytes());
     wallClocks = new WallClocks(loop, name);
     contention = new CpuContention(name, peers::lastPeerHeartbeat);
+    if (!recovered.shards().isEmpty()) {
+      contention.restarted();
+    }
     var electionTimeout = new ElectionTimeout(loop, settings.electionMillis());
     publisher =
         new Publisher(

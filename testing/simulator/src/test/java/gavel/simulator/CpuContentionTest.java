@@ -71,6 +71,36 @@ class CpuContentionTest {
     assertReplacedWithin(sale, 600);
   }
 
+  @ParameterizedTest
+  @MethodSource("clusters")
+  void nodesThatRestartedTogetherBearWithEachOthersStallsForAWhile(int seed, int replicas) {
+    var sale = new CalmSale(seed, replicas, true);
+    restartCold(sale, sale.cluster.machines);
+    List<Long> tokens = sale.tokens();
+
+    stall(sale, List.of(sale.owner()), 900);
+
+    assertThat(sale.tokens()).isEqualTo(tokens);
+    tell(sale, sale.cluster.machines, false, 8);
+    assertReplacedWithin(sale, 800);
+  }
+
+  @ParameterizedTest
+  @MethodSource("clusters")
+  void aNodeThatRestartedAloneSlowsNoFailover(int seed, int replicas) {
+    var sale = new CalmSale(seed, replicas, true);
+    restartCold(sale, others(sale, sale.owner()).subList(0, 1));
+
+    assertReplacedWithin(sale, 600);
+  }
+
+  private static void restartCold(CalmSale sale, List<Machine> machines) {
+    machines.forEach(machine -> machine.stop(true));
+    machines.forEach(Machine::start);
+    machines.forEach(machine -> running(machine).node().agent().setCold(true));
+    sale.world.run(2500);
+  }
+
   private static void assertReplacedWithin(CalmSale sale, int millis) {
     Machine owner = sale.owner();
     running(owner).process().pause();

@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
  * The extra silence that a node asks its peers to allow while other programs fill its machine. Its
  * loop then shares a fraction of a core with the collector and compaction, and one turn can outlast
  * the usual timeout with no shorter stall as a warning.
+ *
+ * <p>Nodes that have restarted together allow each other the same for a while. Their first turns as
+ * owners run code that is not yet compiled, and a successor would only stall in its turn.
  */
 public final class CpuContention {
   /** So that a burst changes nothing. */
@@ -24,21 +27,37 @@ public final class CpuContention {
 
   private static final int RECOVERY_MULTIPLE = 4;
 
+  /** After a restart: enough for the election, and the first seconds as an owner. */
+  static final int COLD_SECONDS = 8;
+
   private final String self;
   private final Function<String, @Nullable PeerHeartbeat> lastPeerHeartbeat;
   private final Set<String> asking = new HashSet<>();
+  private final Set<String> restartedTogether = new HashSet<>();
   private int seconds;
+  private int coldSecondsLeft;
 
   public CpuContention(String self, Function<String, @Nullable PeerHeartbeat> lastPeerHeartbeat) {
     this.self = self;
     this.lastPeerHeartbeat = lastPeerHeartbeat;
   }
 
+  /** Call as a node starts, if it has a log. */
+  public void restarted() {
+    coldSecondsLeft = COLD_SECONDS;
+  }
+
   public void secondPassed(boolean crowded) {
+    if (coldSecondsLeft > 0 && --coldSecondsLeft == 0) {
+      restartedTogether.clear();
+    }
     seconds = Math.clamp(seconds + (crowded ? 1 : -RECOVERY_MULTIPLE), 0, MOST_SECONDS);
   }
 
   public void heard(String peer, PeerHeartbeat heartbeat) {
+    if (coldSecondsLeft > 0 && heartbeat.getCold()) {
+      restartedTogether.add(peer);
+    }
     if (heartbeat.getGraceMillis() > 0) {
       asking.add(peer);
     } else {
@@ -48,7 +67,7 @@ public final class CpuContention {
 
   /** If not, {@link #graceFor} is 0 in every shard. */
   public boolean isAnyAsked() {
-    return graceMillis() > 0 || !asking.isEmpty();
+    return graceMillis() > 0 || !asking.isEmpty() || !restartedTogether.isEmpty();
   }
 
   /** What this node asks for. */
@@ -70,6 +89,9 @@ public final class CpuContention {
   private int askedBy(String node) {
     if (node.equals(self)) {
       return graceMillis();
+    }
+    if (restartedTogether.contains(node)) {
+      return (int) Deadlines.CPU_GRACE;
     }
     PeerHeartbeat heartbeat = lastPeerHeartbeat.apply(node);
     return heartbeat == null ? 0 : heartbeat.getGraceMillis();
