@@ -25,7 +25,9 @@ final class Door {
   }
 
   /** What each line gets in a turn, so that neither can starve the other. */
-  static final long NANOS_A_TURN = 4_000_000;
+  private static final long REQUESTS_NANOS = 8_000_000;
+
+  private static final long STREAMS_NANOS = 4_000_000;
 
   private final Loop loop;
   private final SequencedSet<Guest> requests = new LinkedHashSet<>();
@@ -64,11 +66,14 @@ final class Door {
     }
   }
 
-  /** Gives each line about so long, and at least one handshake. */
-  void letIn(long nanosEach) {
+  /**
+   * Gives each line its time. While earlier arrivals wait, only one stream gets in, but requests
+   * are not slowed: other clients' reads can keep a lane so for as long as a crowd loads its pages.
+   */
+  void letIn(boolean doEarlierWait) {
     // In a jam not all can get in, and the newest have most time left for their answers.
-    letIn(requests, longestWait(requests) >= Deadlines.DOOR, nanosEach);
-    letIn(streams, false, nanosEach);
+    letIn(requests, longestWait(requests) >= Deadlines.DOOR, REQUESTS_NANOS);
+    letIn(streams, false, doEarlierWait ? 0 : STREAMS_NANOS);
   }
 
   private void letIn(SequencedSet<Guest> line, boolean newestFirst, long nanos) {

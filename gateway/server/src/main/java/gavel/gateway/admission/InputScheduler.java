@@ -230,12 +230,11 @@ public final class InputScheduler implements Pressure {
     chatterNanos = 0;
   }
 
-  /** Those who have had a handshake go first, since that work is then not wasted. */
   private void admitNewcomers() {
     if (line(Rank.HELLOS).isEmpty()
         && (!full.getAsBoolean() || turns % TURNS_AN_ENTRY_WHEN_FULL == 0)) {
       long start = loop.nanos();
-      door.letIn(line(Rank.ARRIVALS).isEmpty() && errands.isEmpty() ? Door.NANOS_A_TURN : 0);
+      door.letIn(!line(Rank.ARRIVALS).isEmpty() || !errands.isEmpty());
       lowerRanksNanos += loop.nanos() - start;
     }
     if (door.waiting() >= (isCrowdArriving() ? CROWD / 10 : CROWD)) {

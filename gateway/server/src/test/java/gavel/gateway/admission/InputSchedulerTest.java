@@ -233,14 +233,14 @@ class InputSchedulerTest implements Loop {
   }
 
   @Test
-  void eachLineAtTheDoorMovesDespiteStrangersRequests() {
+  void strangersRequestsSlowOnlyTheStreamsAtTheDoor() {
     crowd(Rank.ARRIVALS, 500, 2048);
     turn();
     List<Guest> streams = guests(30, false, 500);
     List<Guest> requests = guests(30, true, 500);
     scheduler.door.forget(streams.getFirst());
     turn();
-    assertThat(entered).containsExactly(requests.getFirst(), streams.get(1));
+    assertThat(entered).hasSize(17).containsAll(requests.subList(0, 16)).endsWith(streams.get(1));
   }
 
   @Test
@@ -258,7 +258,7 @@ class InputSchedulerTest implements Loop {
 
   @Test
   void inAJamOfRequestsEachIsLetInOrTurnedAwayInTimeAndStreamsStillGetIn() {
-    List<Guest> streams = guests(2000, false, 1000);
+    List<Guest> streams = guests(1500, false, 1000);
     List<Guest> requests = new ArrayList<>();
     while (millis() < 5000) {
       requests.addAll(guests(40, true, 1000));
