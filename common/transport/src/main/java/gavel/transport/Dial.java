@@ -14,6 +14,8 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +23,10 @@ import org.jspecify.annotations.Nullable;
 final class Dial {
   /** All that an address gets while others remain, so that a silent one leaves them time. */
   private static final int TURN_MILLIS = Deadlines.CONNECT / 2;
+
+  /** A virtual thread would wait for a carrier behind a starting ledger's calls to its archive. */
+  private static final Executor THREADS =
+      Executors.newCachedThreadPool(Thread.ofPlatform().name("dial-", 0).daemon().factory());
 
   private interface Blocking {
     void run() throws IOException;
@@ -54,7 +60,7 @@ final class Dial {
 
   /** Looking up a name and loading BoringSSL both block. */
   private void offLoop(Blocking step) {
-    Thread.startVirtualThread(
+    THREADS.execute(
         () -> {
           try {
             step.run();
