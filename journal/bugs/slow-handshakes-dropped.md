@@ -10,6 +10,6 @@
 
 **Cost.** A stranger that says nothing holds a ledger's socket for 10 s and not 2 s.
 
-**Tests.** `NettyNetworkTest.aLedgerWaitsForASlowPeersHandshakeButNotForEver` and `ServingQuorumTest.afterAPowerCutNodesBelieveEachOthersLateAnswers`.
+**Tests.** `NettyNetworkTest.aServerWaitsForASlowPeersHandshakeButNotForEver` and `ServingQuorumTest.afterAPowerCutNodesBelieveEachOthersLateAnswers`.
 
 **What remains.** The separate test allows 5 s from a ledger's comparison with the archive to its first proof. That now takes 3 to 6 s, so it still fails in about one restart of three. Each ledger has an eleventh of a core there, so this is about half a second of work. I did not trace it further.

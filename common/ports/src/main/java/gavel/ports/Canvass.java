@@ -33,7 +33,7 @@ public record Canvass(List<Reply> replies, List<String> silent) {
     }
   }
 
-  /** Calls back once, on the loop, within about two seconds. */
+  /** Calls back once, on the loop, once each dial has ended or a member's fellows are late. */
   public static void ask(
       Loop loop, Network network, Collection<String> addresses, Consumer<Canvass> done) {
     var round = new Round(loop, addresses, done);

@@ -94,7 +94,7 @@ public final class Deadlines {
   /** A dial fails. A fresh one beats waiting for the kernel to repeat a SYN ever more slowly. */
   public static final int CONNECT = 2 * LINK_TICK;
 
-  /** A ledger node gives up a connection whose handshake has not finished. */
+  /** A server gives up a connection whose handshake has not finished. */
   public static final int HANDSHAKE = 20 * LINK_TICK;
 
   /** A lane dials again beside a dial that hangs, which TCP would take a second to repeat. */

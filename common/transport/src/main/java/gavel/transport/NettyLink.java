@@ -213,12 +213,11 @@ final class NettyLink implements Link {
   }
 
   /**
-   * A starved ledger needs seconds for its first handshake, and a fresh dial would only give it
-   * more to do. Gateways and commands dial others meanwhile, or give their own verdict.
+   * A starved server needs seconds for its first handshake, and a fresh dial would only give it
+   * more to do. Commands give their own verdict.
    */
   private void tickOpening() {
-    boolean isPatient =
-        network.self().role() == Role.LEDGER && channel != null && channel.isActive();
+    boolean isPatient = network.self().role() != Role.TOOL && channel != null && channel.isActive();
     if (quietTicks < (isPatient ? HANDSHAKE_TICKS : OPENING_TICKS)) {
       return;
     }

@@ -36,6 +36,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Real sockets, on a clock that only the test advances. */
@@ -388,9 +389,10 @@ class NettyNetworkTest {
     assertThat(a.next()).isEqualTo("closed");
   }
 
-  @Test
-  void aLedgerWaitsForASlowPeersHandshakeButNotForEver() throws Exception {
-    End a = new End("a", false, "secret");
+  @ParameterizedTest
+  @EnumSource(names = {"LEDGER", "GATEWAY"})
+  void aServerWaitsForASlowPeersHandshakeButNotForEver(Link.Role role) throws Exception {
+    End a = new End("a", role, false, "secret");
     try (var slow = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       a.dial(slow.getLocalPort());
       try (Socket taken = slow.accept()) {

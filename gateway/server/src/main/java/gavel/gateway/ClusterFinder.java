@@ -2,11 +2,13 @@ package gavel.gateway;
 
 import gavel.ports.Affiliations;
 import gavel.ports.Canvass;
+import gavel.ports.Deadlines;
 import gavel.transport.Identity;
 import gavel.transport.NettyLoop;
 import gavel.transport.NettyNetwork;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.slf4j.event.Level;
@@ -25,13 +27,16 @@ public final class ClusterFinder {
     network = new NettyNetwork(loop, self);
   }
 
-  /** Returns once the seeds have been asked once. If need be, it goes on asking on the loop. */
+  /**
+   * Returns once the seeds have been asked once, or soon. If need be, it goes on asking on the
+   * loop.
+   */
   public static void start(NettyLoop loop, Identity self, List<String> seeds) {
     var finder = new ClusterFinder(loop, self);
     loop.execute(
         () ->
             Canvass.learn(loop, finder.network, self.role(), seeds, self.cluster(), finder::heard));
-    finder.asked.join();
+    finder.asked.completeOnTimeout(null, Deadlines.SILENT_SEED, TimeUnit.MILLISECONDS).join();
   }
 
   private void heard(Canvass canvass) {
