@@ -17,7 +17,7 @@ The wakes were the other half of the cost, and are now cheap, since a page is [f
 
 - **The old version makes it exact.** A page may hold a state that came by a read, which the lane never saw and which differs in more than its clock. So a page changes only the version that is named, and otherwise watches the lot again.
 - **A client asks in the URL.** A gateway of 0.6.0 refuses a field that it does not know in `join`, but ignores a query.
-- **A feed remembers four such versions** (`ClockRun`). A page that is further behind gets whole states.
+- **A feed remembers four such versions** (`ClockRun`). A page that is further behind gets whole states. That [later became 64](out-of-touch.md#what-follows-an-outage).
 
 ## Measured
 
