@@ -32,6 +32,11 @@ final class Pacer {
   /** A ping that is later than this says more about its client than about the network. */
   private static final long ABANDONED_NANOS = 1_000_000_000;
 
+  private static final int PACKET_BYTES = 1_400;
+
+  /** The most that one ping stands for, however long none has gone. */
+  private static final double HEAVIEST = 16;
+
   private static final long MOST_SLACK_NANOS = 10_000_000;
   private static final long UNKNOWN = Long.MAX_VALUE;
 
@@ -40,6 +45,9 @@ final class Pacer {
     private long shortestTrip = UNKNOWN;
     private long pingedAt;
     private boolean awaited;
+
+    /** How many pings it counts as: more than one if the writes before it took several packets. */
+    private double weight;
 
     /** Returns whether to send a ping, of which only one is out at a time. */
     boolean ping(long now) {
@@ -83,14 +91,22 @@ final class Pacer {
 
   private int passes = PASSES;
 
+  /** Since the last ping, beyond one for each write. */
+  private long morePackets;
+
   Pacer(int lanes, Bursts bursts) {
     queued = Math.max(LEAST_QUEUED, bursts.queuedPings() / lanes);
     resuming = Math.min(queued, bursts.resumingPings());
   }
 
+  /** Notes any write. A page with many changed lots gets several packets at a time. */
+  void wrote(int bytes) {
+    morePackets += bytes / PACKET_BYTES;
+  }
+
   /** Whether the probe that the sweep has reached should be pinged. */
   boolean wantsPing() {
-    if (passes == 0) {
+    if (passes == 0 || morePackets >= SOCKETS_A_PROBE) {
       return true;
     }
     passes--;
@@ -107,8 +123,10 @@ final class Pacer {
       path = trip / FIRST_NANOS_A_PING;
       spreadUntil = probe.pingedAt;
     }
+    probe.weight = Math.min(HEAVIEST, 1 + (double) morePackets / SOCKETS_A_PROBE);
+    morePackets = 0;
     inFlight.add(probe);
-    spreadUntil = probe.pingedAt + Math.max(0, spreadUntil - probe.pingedAt) + spacing();
+    spreadUntil = Math.max(spreadUntil, probe.pingedAt) + (long) (probe.weight * spacing());
   }
 
   void answered(Probe probe, long now) {
@@ -119,10 +137,10 @@ final class Pacer {
     probe.shortestTrip = Math.min(probe.shortestTrip, now - probe.pingedAt);
     int through = inFlight.indexOf(probe) + 1;
     if (through > 0) {
-      int before = inFlight.size();
+      double before = load();
       inFlight.subList(0, through).clear();
       trip += (probe.shortestTrip - trip) / 8;
-      adjust(before, through, now);
+      adjust(before, before - load(), now);
       path = Math.max(path, leastPath(trip));
       passes = inFlight.isEmpty() ? PASSES : 0;
     }
@@ -135,15 +153,24 @@ final class Pacer {
   }
 
   private boolean queuesMoreThan(int pings, long now) {
-    if (inFlight.size() > path + pings) {
+    if (load() > path + pings) {
       for (int i = inFlight.size() - 1; i >= 0; i--) {
         if (inFlight.get(i).overdueBy(now) >= TIMEOUT_NANOS) {
           inFlight.remove(i);
         }
       }
     }
-    return (inFlight.size() > path + pings && inFlight.size() > leastPath(nearestTrip()) + pings)
-        || (inFlight.size() > pings && spreadUntil - now > pings * spacing());
+    double load = inFlight.size() < LEAST_QUEUED ? 0 : load();
+    return (load > path + pings && load > leastPath(nearestTrip()) + pings)
+        || (load > pings && spreadUntil - now > pings * spacing());
+  }
+
+  private double load() {
+    double load = 0;
+    for (int i = 0; i < inFlight.size(); i++) {
+      load += inFlight.get(i).weight;
+    }
+    return load;
   }
 
   /** Whether earlier writes are still in the queue. */
@@ -175,14 +202,14 @@ final class Pacer {
   }
 
   /** As in TCP Vegas: over a round trip, the window moves by what the queue lacks or has spare. */
-  private void adjust(int before, int through, long now) {
-    int lacking = queued;
+  private void adjust(double before, double through, long now) {
+    double lacking = queued;
     for (Probe probe : inFlight) {
-      lacking -= probe.overdueBy(now) > 0 ? 1 : 0;
+      lacking -= probe.overdueBy(now) > 0 ? probe.weight : 0;
     }
     // A window that is not what limits the sweep has no reason to grow.
     if (lacking < 0 || before > path + queued / 2.0) {
-      path += (double) lacking * through / before;
+      path += lacking * through / before;
     }
   }
 }

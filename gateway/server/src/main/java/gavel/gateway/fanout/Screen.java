@@ -320,6 +320,7 @@ public final class Screen extends Recipient {
     if (joined != null) {
       endJoinedWrite(joined, queued);
     }
+    lane.sweeper.wrote(buffer.size());
     return outlet.end();
   }
 

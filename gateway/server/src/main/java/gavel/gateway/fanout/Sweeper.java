@@ -93,6 +93,11 @@ final class Sweeper {
     return writingAt;
   }
 
+  /** Call with the size of each write. */
+  void wrote(int bytes) {
+    pacer.wrote(bytes);
+  }
+
   /** Takes some new recipients as probes. */
   void welcome(Recipient recipient) {
     queue.setCrowdArriving(input.isCrowdArriving());

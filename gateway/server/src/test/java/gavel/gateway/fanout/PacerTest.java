@@ -31,6 +31,7 @@ class PacerTest {
 
   private final SplittableRandom random = new SplittableRandom(1);
   private final Bursts bursts;
+  private int packetsAWrite = 1;
 
   PacerTest(Bursts bursts) {
     this.bursts = bursts;
@@ -63,6 +64,15 @@ class PacerTest {
     Result result = sweep(60_000, tripMillis * MS, () -> 0);
     assertThat(result.dropped()).isZero();
     assertThat(result.writesASecond()).isGreaterThan(54_000);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 10, 40})
+  void soItDoesWithWritesOfSeveralPackets(int tripMillis) {
+    packetsAWrite = 7;
+    Result result = sweep(60_000, tripMillis * MS, () -> 0);
+    assertThat(result.dropped()).isZero();
+    assertThat(packetsAWrite * result.writesASecond()).isGreaterThan(50_000);
   }
 
   @Test
@@ -168,8 +178,9 @@ class PacerTest {
       if (lost) {
         dropped++;
       } else {
-        linkFreeAt = Math.max(linkFreeAt, now) + packetNanos;
+        linkFreeAt = Math.max(linkFreeAt, now) + packetsAWrite * packetNanos;
       }
+      pacer.wrote(1_400 * packetsAWrite - 1);
       Pacer.Probe probe = probes.get(++writes / Pacer.SOCKETS_A_PROBE % probes.size());
       if (writes % Pacer.SOCKETS_A_PROBE == 0 && pacer.wantsPing() && probe.ping(now)) {
         pings++;
