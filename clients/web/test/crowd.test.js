@@ -55,6 +55,8 @@ test("a watcher has tried four other broadcasters within 7 s", (t) => {
   const { dialled, refuse } = inCrowd(t);
   while (new Set(dialled()).size < 5) refuse();
   assert.ok(Date.now() < 7000);
+  refuse();
+  assert.equal(new Set(dialled()).size, 6, "and the fifth is next");
 });
 
 test("a watcher's dial that may be in a survivor's queue is not raced", (t) => {

@@ -21,6 +21,9 @@ const LAST_RESORT_MS = 10_000;
 /** After a dead server, one of so many is next. Those at the end of a list are a last resort. */
 const NEAR = 4;
 
+/** A page's list has so many other broadcasters. It tries all before it favours its own. */
+const SPARES = 5;
+
 /** @param {number} least */
 const upToTwice = (least) => least * (1 + Math.random());
 
@@ -162,7 +165,7 @@ export class Search {
    */
   #isTurnOfOwn(others, isHedge) {
     if (this.#dials === 1 || (isHedge && this.#ownRefusedAt < this.#dials)) return true;
-    const beyond = this.#dials - Math.min(others, NEAR);
+    const beyond = this.#dials - Math.min(others, SPARES);
     return !isHedge && beyond > 0 && beyond % 4 !== 0;
   }
 

@@ -58,6 +58,12 @@ public final class Seating {
   /** A sale's spares are about so many of the next in its order, so that they share a crowd. */
   private static final double SPARES_SPREAD = 4;
 
+  /**
+   * A large sale's spares are drawn evenly from at least about so many. Its early pages would
+   * otherwise all name the few that carried it then, and swamp those when a zone dies.
+   */
+  private static final double CROWDS_SPARES = 40;
+
   /** How far back it counts. No pool in use is older, while the directory has an owner. */
   private static final int SECONDS = 32;
 
@@ -157,7 +163,9 @@ public final class Seating {
       first = leastBusy(level, peers, now);
     }
     send(sale, first);
-    return withSpares(sale, first, peers);
+    double reach =
+        before < SMALL ? sale.reach : Math.min(sale.reach, 1 - CROWDS_SPARES / choices.size());
+    return withSpares(sale, first, reach, peers);
   }
 
   /** Where a page should go that is to leave {@code own}, if any calm broadcaster has room. */
@@ -229,11 +237,11 @@ public final class Seating {
   }
 
   /** Those that carry the sale come in a random order, and then the next in the sale's own. */
-  private List<String> withSpares(Sale sale, Choice first, double peers) {
+  private List<String> withSpares(Sale sale, Choice first, double reach, double peers) {
     var spares = new PriorityQueue<>(Comparator.comparingDouble(Spare::rank));
     for (Choice choice : choices) {
       double rank =
-          Math.min(sale.score(choice), sale.reach)
+          Math.min(sale.score(choice), reach)
               + random.nextDouble() * SPARES_SPREAD / choices.size()
               - (hasPlaces(choice, peers) ? 0 : 1);
       if (!choice.equals(first) && (spares.size() < SPARES || rank > spares.element().rank)) {

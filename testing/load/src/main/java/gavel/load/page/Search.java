@@ -21,6 +21,7 @@ final class Search {
   private static final long[] REFUSED = {2_000_000, 200_000, 700_000, 700_000, 3_000_000};
   private static final long LAST_RESORT = 10_000_000;
   private static final int NEAR = 4;
+  private static final int SPARES = 5;
   private static final long FIRST_BACKOFF = 200_000;
   private static final long LONGEST_BACKOFF = 5_000_000;
   private static final int URGENT_DOUBLINGS = 4;
@@ -146,7 +147,7 @@ final class Search {
     if (dials == 1 || (isHedge && ownRefusedAt < dials)) {
       return true;
     }
-    int beyond = dials - Math.min(others, NEAR);
+    int beyond = dials - Math.min(others, SPARES);
     return !isHedge && beyond > 0 && beyond % 4 != 0;
   }
 
