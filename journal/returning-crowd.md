@@ -82,8 +82,11 @@ With two gateways alone and no TLS, `bench/storm hot-lot --watchers 12500 --bids
 
 At full size, with the servers' changes of the same day, a restart took 2.6 dials a page, of which 1.12 opened and none went to a gateway. An outage of the ledgers cut off no page, against 230,000.
 
+When 11 of 33 broadcasters died at full size, each lost page took 2.1 dials and 1.19 handshakes, none at a gateway, and receipts took 1.65 s at p99. But pages were current only after 15.8 s at p99, because [their spares were drawn unevenly](bugs/spares-were-drawn-unevenly.md).
+
 ## Wrong guesses
 
+- **That lists' spares are even,** as the simulation's are. Raced dials had hidden that they were not.
 - **That patient dials were enough.** In the first full-size restart, 152,000 pages that had returned then heard nothing for 3 s, and dialled again. Others scouted for joins that seemed unanswered, through a bug in the load tool.
   That showed how readily an overload fed itself, so a silence soon after a loss, a stream's first word and an unanswered watch all got longer waits. The next run lacked those waits, but with the tool mended it had only 48 such silences, so their own gain is not measured.
 - **That the tool's certificate checks were its cost.** A client's handshake takes 0.22 ms for its keys and 0.45 ms to finish, of which the check is under 0.1. [What was wrong with the tool](bugs/load-tool-misled-after-faults.md) lay elsewhere.
@@ -97,6 +100,7 @@ At full size, with the servers' changes of the same day, a restart took 2.6 dial
 
 ## What remains
 
+- When a third of the pool dies, about one of its pages in 800 has no living spare. It waits for the dead, or for its turn at a gateway.
 - **A frozen broadcaster's pages still take 3 s to notice,** for [the same reasons](a-machine-dies.md#a-machine-that-goes-silent).
 - The Java client is unchanged. Programs are few and have bids at stake, which is the urgent policy, and it gives each dial 10 s.
 - A bidder's held bids are released together, and each has a connection opened for it. Releasing them in turn would spare a gateway's door, but could miss the 2 s for which their lots stay open.
