@@ -30,6 +30,22 @@ The owner's update reaches a first screen by the same way, so a screen gets some
 This undoes [the long bursts](broadcasters-first-storm.md#what-gained-on-separate-machines) that had gained about 7% on real machines, but for their draining of a full queue. To have those again, set `Bursts.BROADCASTER` to 3 ms, 8 and 2, and `Buffers.MOST_WRITES` to 256.
 Deep queues only on lanes that have no bids were not built. The broadcasters with most bids are the slowest already, so the p99 would gain nothing.
 
+## Writes of several packets
+
+The pacer took each write for one packet, but [a page with 40 busy lots](many-warm-lots.md) begins with about seven. A ping now counts for the packets that went before it, and none is skipped after large writes.
+An earlier patch narrowed the window instead. I did not run it, since it left both the path's part of the window and the skipped pings at their full size.
+
+These alternated in the same rig, with the shorter queue in both: `warm-lots --watchers 6000 --bids 3333 --bidders 336 --seconds 5 --redials`.
+
+| | Counting writes | Counting packets |
+|---|---|---|
+| Packets that the device dropped | 0, 834, 0, and 1,061 in an earlier run | 0, 0, 0 |
+| Receipt p99, ms | 126, 128, 112 | 103, 69, 69 |
+| Bid-to-screen p99, ms | 886, 1,045, 923 | 1,119, 1,012, 908 |
+
+**Receipts gain, and screens do not.** Their p99 is probably the first lap, in which each page needs a whole state for each lot. With 12,500 pages the load tool could not keep up on these cores, so that was not run.
+In `PacerTest` a link that gets seven packets a write dropped 10,000 to 58,000 writes, and now none.
+
 ## Speeds that had been outgrown
 
 In one full storm, four broadcasters had 16,300 to 17,200 pages beside a mean of 13,600. All were among the sale's first eight, which also carry its bidders.
@@ -49,5 +65,9 @@ A broadcaster now says when its speed is that of under half its audience. Such a
 - **That a bid waited for a slice because of the order of tasks.** It leaves in the turn in which it is read, as does its receipt.
 
 ## Not done
+
+**One starved broadcaster still delays every large sale's closes.** After a full-size power cut, one held them for 10 s: about 6 until its leases were revoked, and 4 until they expired. Its lane ran for only 0.3 to 0.5 of a core meanwhile, beside 200 to 1,000 new connections a second.
+Any signed-in page's input may be a bid, so its pings and reads stand in the line for which closes wait. Late beats make pages ping, and that build gave beats [too little time](out-of-touch.md#waves-went-ahead-of-everything). That is a likely cause, and I did not repeat it.
+The next thing to try is to read that line first whenever it lags, and to put off all in it but the bids.
 
 The ground that 0.7.0 lost to 0.6.0 at gateways on whole cores, about 10 ms of 160, was not traced. It needs a quiet machine.

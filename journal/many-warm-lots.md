@@ -29,7 +29,7 @@ On a two-core machine with 12,500 pages that took a quarter of the lane, in a bu
 
 With eight workers the new build took 2,597, 3,369 and 3,187 ms, with medians of 298, 662 and 439, and **a fifth of its packets were dropped** by the tunnel's device and sent again.
 The pacer counts writes, and at the rig's packet size these are several packets each. A quicker lane would then only overflow the queue sooner, which is the likely cause of the table above.
-[A patch](../experiments/packet-pacing) narrows the window by the packets in a write. It has not been run.
+The pacer [now counts packets](a-receipts-wait.md#writes-of-several-packets).
 
 In one of those three runs the load tool reported a wrong answer: a bidder's read of their registration got 404. That is not traced, and the run's record was not kept.
 The tool faulted any 404 that arrived after it had seen a paddle, even if that read was sent first and a list of bids overtook it. `PageTest` now raises that false alarm from right answers alone.
