@@ -2,7 +2,7 @@ import assert from "node:assert/strict";
 import { bidUpTo, press, sees, tap } from "./browser.js";
 import { soldLot } from "./desk.js";
 import { liveSale } from "./live-sale.js";
-import { drawn, holdUp, stopStopwatch } from "./timing.js";
+import { advance, drawn, holdUp, stopStopwatch } from "./timing.js";
 
 /** @import { World } from "./pages.test.js" */
 
@@ -37,6 +37,8 @@ export const NOTICES = {
     await sees(page, ".panel h2", "Jug 2");
     await late.release();
     await sees(page, ".toasts", "was refused");
+    // Any sooner, the page would ask whether this tap was meant for lot 1.
+    await advance(page, 2000);
     await tap(page, "Bid £110");
     await sees(page, ".standing", "You have been outbid");
     await page.getByRole("link", { name: "Lot 3:" }).scrollIntoViewIfNeeded();

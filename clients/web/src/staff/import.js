@@ -311,12 +311,8 @@ function bidsOutcome({ rows, accepted, dry_run, refused: reasons }) {
   const refused = (rows - accepted).toLocaleString();
   const known = reasons.filter(({ detail }) => detail === "the client has this bid already").length;
   const repeats = known > 0 ? ` Of those, the sale has ${known.toLocaleString()} already.` : "";
-  const caveat =
-    accepted > 1
-      ? " More may be refused, once earlier rows have raised a price or used up a limit."
-      : "";
   return dry_run
-    ? `Nothing is saved yet. The file has ${count(rows, "bid")}, of which ${refused} would be refused as the sale stands.${repeats}${caveat}`
+    ? `Nothing is saved yet. The file has ${count(rows, "bid")}, of which ${refused} would be refused as the sale stands.${repeats}`
     : `Placed ${count(accepted, "bid")}, and refused ${refused}.${repeats}`;
 }
 
