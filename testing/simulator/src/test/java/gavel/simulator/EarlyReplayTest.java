@@ -20,7 +20,9 @@ class EarlyReplayTest {
 
     machine.start();
     long atStart = applied(machine);
-    sale.world.run(500);
+    sale.world.run(1000);
+    assertThat(applied(machine)).as("while a survey could end at any moment").isEqualTo(atStart);
+    sale.world.run(1000);
 
     assertThat(applied(machine)).isGreaterThan(atStart).isGreaterThan(before);
   }

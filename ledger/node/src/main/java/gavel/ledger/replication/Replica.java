@@ -12,6 +12,7 @@ import gavel.ledger.disk.Recovered;
 import gavel.ledger.health.CpuContention;
 import gavel.ledger.health.DiskHealth;
 import gavel.ledger.proposing.Proposer;
+import gavel.ports.Deadlines;
 import gavel.ports.Distance;
 import gavel.ports.Results;
 import gavel.protocol.Epoch;
@@ -65,6 +66,7 @@ public final class Replica {
   private final Application application;
   private final SnapshotReceiver receiver;
   private final Progress progress;
+  private final long surveysUntil;
   private final StartDoubt startDoubt;
 
   /** Keyspaces that stay until a save that names their successor is synced. */
@@ -121,6 +123,7 @@ public final class Replica {
     raft = new Raft(settings, saved.state(), state.index(), services.random());
     wasProven = raft.proven();
     hasBeenProven = wasProven;
+    surveysUntil = services.loop().millis() + 2 * Deadlines.ELECTING;
     receiver = new SnapshotReceiver(shard, services);
     progress = new Progress(this, raft, services.loop().millis());
     startDoubt = new StartDoubt(shard, services.name(), raft, services.peers());
@@ -309,7 +312,10 @@ public final class Replica {
     }
     boolean serves = owner != null || (raft.canPropose() && raft.hasCommittedInTerm());
     // While the database is behind, or an election needs short turns, applying waits for a tick.
-    boolean mayApply = !services.keyspaces().isBehind() && (serves || !electing) && !isGathering();
+    boolean mayApply =
+        !services.keyspaces().isBehind()
+            && (serves || !(electing || isFirstSurveying()))
+            && !isGathering();
     int links = owner == null ? 0 : services.clientLinks().getAsInt();
     int share =
         serves ? APPLY_BYTES + links * APPLY_BYTES_A_LINK : Math.clamp(roomBytes, 0, APPLY_BYTES);
@@ -341,6 +347,14 @@ public final class Replica {
       }
     }
     return ready;
+  }
+
+  /**
+   * Links and a survey take a dozen turns, which applying would lengthen. If they are not over
+   * soon, a fellow is late, and the wait is better spent.
+   */
+  private boolean isFirstSurveying() {
+    return !hasBeenProven && raft.leader() == null && services.loop().millis() < surveysUntil;
   }
 
   /** Nobody waits for a follower to apply, and many small entries cost less in one go. */
