@@ -12,4 +12,5 @@
 
 **Tests.** `NettyNetworkTest.aServerWaitsForASlowPeersHandshakeButNotForEver` and `ServingQuorumTest.afterAPowerCutNodesBelieveEachOthersLateAnswers`.
 
-**What remains.** The separate test allows 5 s from a ledger's comparison with the archive to its first proof. That now takes 3 to 6 s, so it still fails in about one restart of three. Each ledger has an eleventh of a core there, so this is about half a second of work. I did not trace it further.
+**What remains.** The separate test allows 5 s from a ledger's comparison with the archive to its first proof. That now takes 3 to 6 s, so it still fails in about one restart of three. Each ledger has an eleventh of a core there, so this is about half a second of work. After the [later work on starts](../starting-fast.md) it took 8 and 9 s, in two runs of servers that were not prepared, on a full machine.
+The log of the second shows long turns in which the node's thread ran for a twentieth of the time, and waited for the core in nearly all the rest. So what is left is computing, and no timer.
