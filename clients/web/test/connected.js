@@ -22,6 +22,7 @@ export function connected(
     sent = [];
     onopen = () => {};
     onclose = () => {};
+    onerror = () => {};
     /** @type {(event: {data: string}) => void} */
     onmessage = () => {};
     /**

@@ -51,6 +51,15 @@ for (const jitter of [0, 0.999]) {
   });
 }
 
+test("a dial has failed at its first error, with or without a close", (t) => {
+  const { sockets, pass, dialled, refuse } = inCrowd(t, 0);
+  refuse();
+  sockets[1].onerror();
+  assert.deepEqual([sockets[1].onerror, sockets[1].onclose], [null, null]);
+  pass(2010);
+  assert.deepEqual(dialled(), ["b2", "b1"]);
+});
+
 test("a watcher has tried four other broadcasters within 7 s", (t) => {
   const { dialled, refuse } = inCrowd(t);
   while (new Set(dialled()).size < 5) refuse();

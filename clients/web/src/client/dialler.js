@@ -209,7 +209,8 @@ export class Dialler {
     const socket = dial(gateway, bearsToken ? this.#listener.token() : null);
     this.#opening.set(gateway, { socket, since: performance.now() });
     socket.onopen = () => this.#adopt(socket, gateway, false);
-    socket.onclose = () => {
+    // Node 20 gives a failed dial no `close`.
+    socket.onerror = socket.onclose = () => {
       if (!bearsToken) this.#refusing.add(gateway);
       hangUp(socket);
       this.#opening.delete(gateway);
@@ -235,7 +236,7 @@ export class Dialler {
   #adopt(socket, gateway, scouted) {
     this.#keep(socket);
     socket.onmessage = (event) => this.#listener.received(event.data);
-    socket.onclose = () => this.drop();
+    socket.onerror = socket.onclose = () => this.drop();
     this.gateway = gateway;
     this.#listener.opened(scouted);
   }

@@ -42,7 +42,7 @@ export function dial(gateway, token = null) {
  * @param {WebSocket} socket
  */
 export function hangUp(socket) {
-  socket.onopen = socket.onmessage = socket.onclose = null;
+  socket.onopen = socket.onmessage = socket.onerror = socket.onclose = null;
   socket.close();
 }
 
