@@ -61,11 +61,13 @@ A bidder with over a dozen waiting bids can wait three times or more. After a re
 
 **Accepting 256 a turn** in place of 64 is by reasoning: a connection in the kernel's queue is neither ranked nor timed. The rig's queue overflowed with neither, so it shows no gain.
 
-## Two mistakes
+## Three mistakes
 
 - **One handshake a turn while earlier arrivals waited.** That was meant to finish work before starting more. At full size, pages that were still loading kept both gateways' reads queued, and they decided under 200 bids a second over HTTP and reset the rest, with no fault.
   The rule is inferred to be the cause from those rates. It now holds only for streams, and requests get 8 ms of every turn. The rig had no such reads, and missed it.
+  The next plain storm at full size had no jam. Accepted bids' receipts took 54 ms at p99, and none on a stream over 121. But those over HTTP took 41 ms on average and up to 229, so the p99 of all was 181 ms. The gateway's lane ran 65% of the time, with only the quick compiler's code.
 - [A connection that closed at the door stopped its gateway](bugs/closed-newcomer-stopped-a-gateway.md).
+- [One slow client looked like a jam](bugs/slow-hello-moved-ends.md).
 
 ## Gateways alone
 

@@ -26,7 +26,7 @@ public final class Newcomer extends SimpleChannelInboundHandler<ByteBuf> impleme
   private final InputScheduler scheduler;
   private final Channel channel;
   private final Supplier<Inlet> admit;
-  private final long cameAt;
+  private long cameAt;
   private byte[] hello = {};
   private @Nullable Future<?> silence;
 
@@ -35,15 +35,13 @@ public final class Newcomer extends SimpleChannelInboundHandler<ByteBuf> impleme
     this.scheduler = scheduler;
     this.channel = channel;
     this.admit = admit;
-    // It may have waited in the listener's queue too.
-    cameAt = scheduler.loop.millis() - scheduler.socketTimes.apply(channel).quietFor();
   }
 
   @Override
   public void handlerAdded(ChannelHandlerContext context) {
     // One that says too little is let in last, and then meets the usual time limits.
     silence =
-        channel.eventLoop().schedule(() -> queue(false), Deadlines.DOOR, TimeUnit.MILLISECONDS);
+        channel.eventLoop().schedule(() -> queue(false, 0), Deadlines.DOOR, TimeUnit.MILLISECONDS);
   }
 
   @Override
@@ -65,11 +63,16 @@ public final class Newcomer extends SimpleChannelInboundHandler<ByteBuf> impleme
     if (hello.length >= ENOUGH_BYTES || Hellos.isWhole(hello)) {
       Objects.requireNonNull(silence).cancel(false);
       channel.config().setAutoRead(false);
-      queue(!Hellos.opensAPagesStream(hello));
+      // The hello may have lain in the listener's queue, or unread by a lane that lags.
+      queue(!Hellos.opensAPagesStream(hello), scheduler.socketTimes.apply(channel).quietFor());
     }
   }
 
-  private void queue(boolean mayBringABid) {
+  /**
+   * Its wait begins only now. A client's own slowness must not look like a jam, which moves ends.
+   */
+  private void queue(boolean mayBringABid, long unreadMillis) {
+    cameAt = scheduler.loop.millis() - unreadMillis;
     scheduler.whenThereIsTimeFor(this, mayBringABid);
   }
 

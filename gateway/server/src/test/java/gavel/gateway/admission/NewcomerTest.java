@@ -24,6 +24,7 @@ import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Connections that send the hellos of real clients, to a lane on a clock of its own. */
 class NewcomerTest implements Loop, Inlet.Reader {
@@ -31,12 +32,14 @@ class NewcomerTest implements Loop, Inlet.Reader {
       "0d0a0d0a000d0a515549540a2111000c7f0000017f000001c00001bb";
 
   private final List<Runnable> tasks = new ArrayList<>();
+  private final Intake intake = new Intake(this);
   private final InputScheduler scheduler =
-      new InputScheduler(this, new Intake(this), SocketTimes::of);
+      new InputScheduler(this, intake, _ -> new SocketTimes(this.unreadMillis, 0));
   private final EmbeddedChannel channel = new EmbeddedChannel();
   private final Inlet inlet = new Inlet(scheduler, this);
   private boolean isShut = true;
   private long millis;
+  private long unreadMillis;
 
   NewcomerTest() {
     scheduler.shutWhile(() -> isShut);
@@ -101,6 +104,29 @@ class NewcomerTest implements Loop, Inlet.Reader {
     assertThat(channel.pipeline().first()).isInstanceOf(Newcomer.class);
     pass(1);
     assertThat(channel.pipeline().first()).isSameAs(inlet);
+    assertThat(intake.isDoorJammed()).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 100, 5000})
+  void aClientsOwnSlownessIsNoJam(int bytesSentLate) throws IOException {
+    isShut = false;
+    byte[] hello = hello("chromium-request");
+    pass(Deadlines.DOOR - 1);
+    channel.writeInbound(Unpooled.wrappedBuffer(hello, 0, Math.min(bytesSentLate, hello.length)));
+    pass(1);
+    assertThat(channel.pipeline().first()).isSameAs(inlet);
+    assertThat(intake.isDoorJammed()).isFalse();
+    assertThat(inlet.waitedAtDoor()).isLessThanOrEqualTo(1);
+  }
+
+  @Test
+  void theTimeThatAHelloLayUnreadIsAWaitAtTheDoor() throws IOException {
+    isShut = false;
+    unreadMillis = Deadlines.DOOR;
+    channel.writeInbound(Unpooled.wrappedBuffer(hello("chromium-request")));
+    pass(0);
+    assertThat(intake.isDoorJammed()).isTrue();
   }
 
   /** OpenSSL 3.2 takes compressed certificates, as a browser does. */
