@@ -1,7 +1,7 @@
 # From a start to the first receipt
 
 **Problem.** At the brief's size, the first receipt came 6.9, 9.7 and 9.2 s after the ledgers lost power. The aim was 5 s, and 3 if possible. After a restart of everything, a broadcaster listened at 7 s and a gateway at 11.
-**The aim of 5 s is not shown to be met.** The last section says what stands in the way.
+**The aim of 5 s is missed: the last run took 7.7 s.** The last section says what stands in the way.
 
 **Method.** `bench/restart` kills three ledgers in mid-storm, removes their witnesses and starts them, with TLS and an archive in SeaweedFS. It alternates builds on one cluster. Each ledger had two cores, which stood in for four slow ones.
 The machine was shared and full, so one build's times differ by up to half. CPU times, from async-profiler and `schedstat`, are steadier. A change with no figure of its own below was timed only with the others.
@@ -89,12 +89,30 @@ Every server restarts. Each column is one run, on other machines, and has other 
 
 The last run was worse. Its slowest ledger made no progress in the survey for 2.4 s after it listened. The 24 other servers now dial it in that same moment, it applies its log then too, and its dials waited behind its archive's calls. I could not tell those apart.
 
+### The last power cut
+
+This run had everything except the survey's first 1.5 s. The first receipt came after 7.7 s.
+
+| Seconds from the kill | |
+|---|---|
+| 1.4, 1.6 | Two ledgers listen |
+| 3.0 | The third does, on a machine of about half their speed |
+| 4.3 | One of the first two is proven, so the slow one had answered two rounds |
+| 4.5 to 7.2 | The slow one's thread is held up for 0.76 s, and then for 2.05 s. The other quick ledger still lacks its answers |
+| 7.3 to 7.8 | Those two are proven, and every shard has an owner |
+
+One proven replica is no quorum, so those two long turns cost 3 s. The slow ledger's thread ran for 0.87 s of them, waited 0.2 s for a core, and **was blocked for the other 1.7 s.** The ledgers had idle cores, and next to no stolen time or waits for a disk.
+
+The ledgers also accepted 13 connections a second each, on average, for about 25 s. I had no count for each node. That is just what 24 lanes would make by dialling one ledger every 0.6 s, which a lane does beside a link that is silent or relayed, dropping its last attempt.
+Each such handshake runs on the node's own thread. But the rate held after that ledger had recovered, so the cause is not established.
+
 ## What stands in the way
 
 - **The survey needs the slowest ledger,** which reads its log after 2 to 3 s. Of that, 0.8 s passes before Gavel's own code runs.
 - **A cold ledger applies slowly.** One shard had 251 entries left at 8 s, and got its owner at 10.5. The ledgers' compilers used 1.3 to 1.5 cores for 30 s.
   In its long turns the node's thread ran for only a third of the time, and waited for a core for a sixth. My guess for the rest is the lock on the compiler's queue, which is long. That is not measured.
   A ledger with no eager compiling gave 5.0, 5.0 and 4.2 s in the rig against 7.6, 7.4 and 4.1, so a smaller recording is the next thing to try. It must not slow a first storm.
+- **Gateways' handshakes share the thread that answers the survey.** Moving them to the links' threads, and not dropping a second dial that has connected, are both untried.
 - **One node usually wins every shard,** since it is proven first, and then meets every gateway's retries and watches on its one thread.
 - **Each shard reads the archive by itself,** with about ten requests, though only three streams are read. Sharing them would save about two thirds.
 - **A gateway waits in turn** for its links, the revocations and its leases, which took 4.5 to 5 s after it had found the cluster. Nearly all of that was spent waiting for owners.
