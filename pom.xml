@@ -35,7 +35,6 @@
   </modules>
 
   <properties>
-    <picocli.version>4.7.7</picocli.version>
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <skipTests>false</skipTests>
@@ -97,7 +96,7 @@
       <dependency>
         <groupId>info.picocli</groupId>
         <artifactId>picocli</artifactId>
-        <version>${picocli.version}</version>
+        <version>4.7.7</version>
       </dependency>
       <dependency>
         <groupId>com.nimbusds</groupId>

@@ -32,7 +32,7 @@ Last it waited for a ledger, for the revocations and, as a gateway, for its leas
 | Change | Its gain | Its cost |
 |---|---|---|
 | The training has a stand-in for S3, TLS on every link, and a power cut before the recorded start. The client's jars are on a ledger's class path | Making the client takes 115 ms, not 580, and its first calls about 0.6 s, not 2.5 | Preparing takes 270 s of CPU, not 200, and leaves 35 MB more. The cache holds 2,100 more classes |
-| The build rewrites picocli's classes as Java 8's, since the JVM does not cache Java 5's | The profile shows 125 ms in it, not 170, and 172 classes fewer are read | 1.5 s of each build, and a jar that differs from its maker's |
+| The build rewrites picocli's classes as Java 8's, since the JVM does not cache Java 5's | The profile shows 125 ms in it, not 170, and 172 classes fewer are read | 1.5 s of each build, and a jar that differs from its maker's. **Undone:** 45 ms did not pay for that, and the step broke the build where Maven runs on an older JDK |
 | A server's TLS reads no authorities, and does not stretch a key that stays in memory. A ledger keeps the key that it preloads | A context takes 30 to 40 ms, not 220 | |
 | The recorded classes are initialised in spare time | A server no longer waits 3.4 s for the compiler | A storm in a node's first seconds meets colder code |
 | Each save notes the commit index, so a replica can apply its log while it waits for a late fellow | **None shown.** See the wrong guesses | A few bytes in each save |

@@ -32,7 +32,6 @@ class PrepareIT {
       Run run = run(copy, "-XX:AOTMode=on -Xlog:class+load,aot+codecache+init", role, "--help");
       assertThat(run.succeeded())
           .contains("gavel.cli.Gavel source: shared objects file")
-          .contains("picocli.CommandLine source: shared objects file")
           .doesNotContain("AOT code entries");
       assertThat(run.err()).isEmpty();
     }
