@@ -103,6 +103,10 @@ commit, `1a6cd07`, so their hashes here only tell them apart.
 - [One gate for every kind of file](one-gate-for-files.md)
 - [What a file leaves unsaid belongs to the goods](other-goods.md)
 - [A sale is made only where its house's changes are](new-sales-await-their-house.md)
+- [Dating a waiting bid](dating-waiting-bids.md)
+- [Totals across the upgrade from 0.7.0](totals-across-the-upgrade.md)
+- [Rehearsing a file of bids](rehearsing-bids.md)
+- [Keeping photographs](keeping-photographs.md)
 
 ## Gateways and pages
 
@@ -152,6 +156,10 @@ commit, `1a6cd07`, so their hashes here only tell them apart.
 - [Acting on what was seen, and leaving nothing behind](acting-on-what-was-seen.md)
 - [With no directory, a gateway asks the sale's owner who is revoked](revocations-from-the-owner.md)
 - [Time for a bid whose token could not be judged](bids-that-await-a-verdict.md)
+- [A crowd that waits its turn](returning-crowd.md)
+- [Telling a crowd of an outage](out-of-touch.md)
+- [Bids go first at a gateway's door](bids-first-at-the-door.md)
+- [Why an overloaded lane decided half of its capacity](cheaper-refusals.md)
 
 ## Running a cluster
 
@@ -219,6 +227,11 @@ commit, `1a6cd07`, so their hashes here only tell them apart.
 - [Telling a crowd that its clocks have moved](moved-clocks.md)
 - [Measuring 0.7.0](measuring-0.7.0.md)
 - [What the first fixes of 0.8.0 cost](cost-of-0.8.0.md)
+- [Bringing the room back](bringing-the-room-back.md)
+- [What a page's return costs a broadcaster](a-pages-return.md)
+- [A receipt's wait at a broadcaster, and the storm's slowest broadcasters](a-receipts-wait.md)
+- [A ledger's thread in a first storm](ledger-in-a-storm.md)
+- [From a start to the first receipt](starting-fast.md)
 
 ## Checking it
 
