@@ -103,8 +103,9 @@ This run had everything except the survey's first 1.5 s. The first receipt came 
 
 One proven replica is no quorum, so those two long turns cost 3 s. The slow ledger's thread ran for 0.87 s of them, waited 0.2 s for a core, and **was blocked for the other 1.7 s.** The ledgers had idle cores, and next to no stolen time or waits for a disk.
 
-The ledgers also accepted 13 connections a second each, on average, for about 25 s. I had no count for each node. That is just what 24 lanes would make by dialling one ledger every 0.6 s, which a lane does beside a link that is silent or relayed, dropping its last attempt.
-Each such handshake runs on the node's own thread. But the rate held after that ledger had recovered, so the cause is not established.
+The slow ledger alone also accepted 37 connections a second, from 3 s until past 20 s. That fits 24 lanes that each dial it every 0.6 s, as `LedgerLinks` does beside a link that is silent or relayed, dropping the last attempt.
+A handshake takes several turns of the node's own thread. So on a node with long turns none may finish in 0.6 s, and the dropped ones keep its turns long. That is from reading, and was not reproduced.
+A lane could keep an attempt that outlives the time allowed for connecting, and make no more until it ends. I did not try it: it changes how a lane recovers from a cut, and there was no time to test that under faults.
 
 ## What stands in the way
 
