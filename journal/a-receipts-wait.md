@@ -59,6 +59,22 @@ They learnt the truth 10 s before the bids, when it was too late to move pages. 
 
 A broadcaster now says when its speed is that of under half its audience. Such a speed can lower its share but not raise it, and does not count towards the pool's usual speed. Forgetting it altogether had [been tried](sharing-by-speed.md#at-full-size), and sent pages to a starved machine.
 
+## At full size
+
+Each column is one storm, on other machines. The later build has all of the above, and changes to the ledgers too, so neither the gain nor the loss can be put down to one change.
+
+| ms | Before | After |
+|---|---|---|
+| Accepted bids' receipts: p50, p99 | 52, 100 | 24, 54 |
+| All receipts: p50, p99 | 47, 121 | 27, **181** |
+| Closes, p99 | 100 | 57 |
+| Stamp to a server's first screen, p50 | 34 | 15 |
+| Bid-to-screen p99 | 596 | **619** |
+| Thousands of states a second | 826 | **701** |
+
+**Closes meet the aim of 70 ms. The p99 of all receipts does not, and screens gained nothing.** The slowest receipts were not traced. The later machines' drills were about a seventh slower, of which the shorter queue may be a part.
+Two of the three slowest broadcasters still had 15,700 and 16,300 pages, so shares still lengthen the tail.
+
 ## Wrong guesses
 
 - **That two fifths of a broadcaster's packets were waste.** Its machine sends 55,000 TCP segments a second for 36,000 states. The count is the whole machine's, so the rest are probably the tunnel's own.

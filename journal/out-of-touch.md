@@ -6,12 +6,12 @@
 
 | | Before | After |
 |---|---|---|
-| Full size, the ledgers lose power: pages that give up their stream | 63,246, 109,905, 229,864 | 0 |
-| The same: receipts' p99, after the first receipt | 8 and 17 s | 1.6 s |
+| Full size, the ledgers lose power: pages that give up their stream | 63,246, 109,905, 229,864 | 0, 0 |
+| The same: receipts' p99, after the first receipt | 8 and 17 s | 1.6 and 1.7 s |
 | The same: dials | 400,000 and 580,000 | 46,000 |
 | 27,000 pages on two throttled broadcasters: pages that give up | 4,015 to 17,767, in 8 runs | 0 |
 
-Each figure after is one run. Those builds also had the pages' side of this and other changes to dials, so **no part below was timed by itself** in a cluster.
+Each figure is one run. Those builds also had the pages' side of this and other changes to dials, so **no part below was timed by itself** in a cluster.
 
 ## One message each way
 
