@@ -99,4 +99,14 @@ It accepts at once, so the kernel's queue of 4,096 overflows only when the proce
 | The restart | 11.6, 12.6 | 1.6 |
 | The zone | 4.3 | 1.06 |
 
-The rig is about twice as quick as a full-size machine.
+At full size, these are single separately run storms. They include other changes too, to the pages and to how servers start.
+
+| Current again, s | Median | p99 | Must | Dials a page |
+|---|---|---|---|---|
+| Every server restarts, in 0.7.0 | 24.6 | 37.8 | | 10.7 |
+| With hellos on their thread and the early port, and no timers | | About 32 | | |
+| **With all of these** | 11.3 | **21.4** | 25, met | 2.1 |
+| A zone dies, before the lull | 5.3 | 15.8 | | 2.1 |
+| **With all of these** | 3.9 | **13.1** | 8, **missed** | 2.0 |
+
+In the zone, the median server's own p99 was 8.9 s. What stands in the way is the uneven spread, and then the machine: 4,500 pages need about 5 s of it beside the storm.
