@@ -59,6 +59,9 @@ The last run had 69 violations, and one of the crowds below had 42. Both stopped
 That fits a bid that waits in its browser for one of six connections to be reset, and then for its own. So **the bound is now 1 s,** and two such waits and a late request's 0.7 s come to 2.7.
 A bidder with over a dozen waiting bids can wait three times or more. After a restart of every server, with the gateways jammed for over 30 s, some errors still took 4.5 s.
 
+**With the final door at full size,** one run each, a power cut's slowest error was **3,323 ms, so the aim of 3 s is missed.** Only attempts from the 1.5 s in which the door was fullest took over 3 s, and they were not traced further. Its receipts' p99 was 1.7 s more than the longest gap.
+After a restart with 2 million timers, receipts' p99 was 12.2 s, and no error came but refused or reset connections.
+
 **Accepting 256 a turn** in place of 64 is by reasoning: a connection in the kernel's queue is neither ranked nor timed. The rig's queue overflowed with neither, so it shows no gain.
 
 ## Three mistakes
