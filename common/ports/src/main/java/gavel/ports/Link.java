@@ -47,6 +47,14 @@ public interface Link {
   /** Whether the link is open and the other end is keeping up. */
   boolean isWritable();
 
+  /**
+   * Whether the other end's machine has taken the connection, though the link may not be open yet.
+   * Such a link closes by itself if it gets no further.
+   */
+  default boolean isConnected() {
+    return false;
+  }
+
   void close();
 
   /** Hears of links. It is never called from inside a {@link Link} or {@link Network} method. */

@@ -195,6 +195,11 @@ final class NettyLink implements Link {
     }
   }
 
+  @Override
+  public boolean isConnected() {
+    return channel != null && channel.isActive();
+  }
+
   void tick() {
     quietTicks++;
     if (state != State.OPEN) {
@@ -217,7 +222,7 @@ final class NettyLink implements Link {
    * more to do. Commands give their own verdict.
    */
   private void tickOpening() {
-    boolean isPatient = network.self().role() != Role.TOOL && channel != null && channel.isActive();
+    boolean isPatient = network.self().role() != Role.TOOL && isConnected();
     if (quietTicks < (isPatient ? HANDSHAKE_TICKS : OPENING_TICKS)) {
       return;
     }

@@ -167,7 +167,9 @@ final class LedgerLinks {
   void tick(boolean lacksAnOwner) {
     long now = loop.millis();
     for (Ledger ledger : byAddress.values()) {
-      if (ledger.everHeard && ledger.link != null && now > ledger.secondDueAt) {
+      // A node that has taken a connection is slow, and every fresh handshake would slow it more.
+      boolean isTaken = ledger.second != null && ledger.second.isConnected();
+      if (ledger.everHeard && ledger.link != null && now > ledger.secondDueAt && !isTaken) {
         ledger.closeSecond();
         ledger.second = network.dial(ledger.address, ledger);
         ledger.secondDueAt = now + ledger.dialMillis();

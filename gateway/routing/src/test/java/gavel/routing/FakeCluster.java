@@ -91,9 +91,11 @@ final class FakeCluster implements Loop, Network {
   public Link dial(String address, Link.Listener listener) {
     Ledger ledger = node(leadsTo.getOrDefault(address, address));
     Wire wire = new Wire(ledger, listener);
-    execute(
+    ledger.dials++;
+    schedule(
+        ledger.handshakeMillis * 1_000_000,
         () -> {
-          if (ledger.silent) {
+          if (ledger.silent || (wire.closed && ledger.handshakeMillis > 0)) {
             return;
           }
           ledger.wire = wire;
@@ -122,6 +124,8 @@ final class FakeCluster implements Loop, Network {
     int releaseFormat = Release.FORMAT;
     long heartbeatDelay;
     boolean silent;
+    long handshakeMillis;
+    int dials;
 
     /** Nothing reaches it, though it is heard. */
     boolean deaf;
@@ -215,9 +219,13 @@ final class FakeCluster implements Loop, Network {
 
     boolean closed;
 
+    /** A dial to a silent node is lost. */
+    final boolean taken;
+
     Wire(Ledger ledger, Listener listener) {
       this.ledger = ledger;
       this.listener = listener;
+      taken = !ledger.silent;
     }
 
     @Override
@@ -264,6 +272,11 @@ final class FakeCluster implements Loop, Network {
     @Override
     public boolean isWritable() {
       return true;
+    }
+
+    @Override
+    public boolean isConnected() {
+      return taken && !closed;
     }
 
     @Override
