@@ -279,6 +279,7 @@ export const UNSEEN = {
     await answered();
     await type("\t11b");
     await sees(clerk, "[role=alert]", "look at who leads");
+    await sees(clerk, ".block", "£480");
     await look();
     await clerk.keyboard.press("Escape");
     await type("z");
