@@ -4,9 +4,11 @@ import gavel.protocol.auction.BidderSpec;
 import gavel.protocol.auction.Command;
 import gavel.protocol.auction.Event;
 import gavel.protocol.auction.RegistrationStatus;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 
 /** Bidders whom staff decline, or whose limit they lower, so that earlier maximums must be cut. */
 final class Restrictions {
@@ -17,11 +19,16 @@ final class Restrictions {
   /** The most that a bidder may pay for a lot, in answer to any bid made after {@code since}. */
   private record Ceiling(long amount, long since) {}
 
+  private record Cut(Lot lot, Event event) {}
+
   private final World world;
   private final Clients clients;
   private final Map<Who, Ceiling> ceilings = new HashMap<>();
+  private final Predicate<String> isSealed;
+  private final List<Cut> cutsOfRestedLeads = new ArrayList<>();
 
-  Restrictions(World world, Clients clients) {
+  Restrictions(World world, Clients clients, Predicate<String> isSealed) {
+    this.isSealed = isSealed;
     this.world = world;
     this.clients = clients;
   }
@@ -54,13 +61,20 @@ final class Restrictions {
   /** Holds a lot's history to the ceilings. {@code madeAt} has the time of each bid's key. */
   void check(Lot lot, List<Event> events, Map<String, Long> madeAt) {
     String leader = "";
+    boolean rested = false;
     for (Event event : events) {
       boolean accepted = event.getType() == Event.Type.BID_ACCEPTED;
       leader = accepted && event.getLeading() ? event.getBidder() : leader;
+      boolean opens = event.getType() == Event.Type.OPENED && isSealed.test(lot.sale());
+      rested = opens || (rested && !(accepted && event.getLeading()));
       Ceiling ceiling = ceilings.get(new Who(lot.sale(), leader));
       if (event.getType() == Event.Type.MAXIMUM_CUT) {
+        boolean byDefaultLimit = ceiling == null && rested && event.getCode().equals("over_limit");
+        if (byDefaultLimit) {
+          cutsOfRestedLeads.add(new Cut(lot, event));
+        }
         Check.SPENDING_LIMIT.require(
-            ceiling != null
+            (ceiling != null || byDefaultLimit)
                 && event.getBidder().equals(leader)
                 && event.getAmount() >= event.getPrice(),
             () -> lot + " had no cause for " + event);
@@ -70,6 +84,16 @@ final class Restrictions {
                 || madeAt.getOrDefault(event.getKey(), 0L) <= ceiling.since(),
             () -> "the leader of " + lot + " had " + ceiling + ", but " + event);
       }
+    }
+  }
+
+  /** A lead on a sealed lot uses no limit until the lot opens, so other lots may have taken it. */
+  void checkRestedLeads(Map<Lot, List<Event>> histories) {
+    for (Cut cut : cutsOfRestedLeads) {
+      Check.SPENDING_LIMIT.require(
+          SealedBooks.mostCommitted(histories, cut.lot().sale(), cut.event().getBidder())
+              > Staff.LIMIT,
+          () -> cut.lot() + " had no cause for " + cut.event());
     }
   }
 }

@@ -176,7 +176,7 @@ final class SickEvening {
             evidence,
             cluster.receiver,
             bidders.bids(),
-            new Restrictions(world, staff));
+            new Restrictions(world, staff, _ -> false));
     audit.limit = Long.MAX_VALUE;
     plannedEnds.keySet().forEach(audit::begin);
     Check.PROGRESS.require(

@@ -85,7 +85,7 @@ final class Simulation {
     clients = new Clients(world, cluster.gatewaysInUse());
     staff = new Staff(world, clients, evidence);
     bidders = new Bidders(world, clients, evidence, !scenario.oneBadMachine());
-    restrictions = new Restrictions(world, clients);
+    restrictions = new Restrictions(world, clients, staff::isSealed);
     slips = new Slips(world, clients, evidence, staff);
     staff.onReplay =
         (lot, answer) ->
@@ -293,6 +293,7 @@ final class Simulation {
     slips.check(audit.histories());
     commissions.check(audit.histories());
     sealedBooks.check(audit.histories(), restrictions);
+    restrictions.checkRestedLeads(audit.histories());
     eitherOrClients.check(audit.histories());
     platforms.check(audit.histories());
     audit.histories().forEach(RostrumAids::check);

@@ -42,6 +42,7 @@ final class Staff {
   private final List<Lot> lots = new ArrayList<>();
   private final List<String> sales = new ArrayList<>();
   private final List<Lot> firstLots = new ArrayList<>();
+  private final List<String> sealedSales = new ArrayList<>();
   private final Revisions revisions;
   private int working;
 
@@ -58,6 +59,10 @@ final class Staff {
   /** The lots whose creation has been acknowledged. */
   List<Lot> lots() {
     return lots;
+  }
+
+  boolean isSealed(String sale) {
+    return sealedSales.contains(sale);
   }
 
   /** The first lot of each sale, from before the sale exists. */
@@ -81,6 +86,7 @@ final class Staff {
     terms.addPremiumBuilder().setBps(2500);
     if (live && seals) {
       terms.setSealedBook(true);
+      sealedSales.add(sale);
     }
     if (seals) {
       terms
