@@ -105,7 +105,7 @@ One proven replica is no quorum, so those two long turns cost 3 s. The slow ledg
 
 The slow ledger alone also accepted 37 connections a second, from 3 s until past 20 s. That fits 24 lanes that each dial it every 0.6 s, as `LedgerLinks` does beside a link that is silent or relayed, dropping the last attempt.
 A handshake takes several turns of the node's own thread. So on a node with long turns none may finish in 0.6 s, and the dropped ones keep its turns long. That is from reading, and was not reproduced.
-A lane could keep an attempt that outlives the time allowed for connecting, and make no more until it ends. I did not try it: it changes how a lane recovers from a cut, and there was no time to test that under faults.
+A lane could keep an attempt that outlives the time allowed for connecting, and make no more until it ends. [That was done afterwards](bugs/redials-swamped-a-cold-ledger.md).
 
 ## What stands in the way
 
@@ -113,7 +113,7 @@ A lane could keep an attempt that outlives the time allowed for connecting, and 
 - **A cold ledger applies slowly.** One shard had 251 entries left at 8 s, and got its owner at 10.5. The ledgers' compilers used 1.3 to 1.5 cores for 30 s.
   In its long turns the node's thread ran for only a third of the time, and waited for a core for a sixth. My guess for the rest is the lock on the compiler's queue, which is long. That is not measured.
   A ledger with no eager compiling gave 5.0, 5.0 and 4.2 s in the rig against 7.6, 7.4 and 4.1, so a smaller recording is the next thing to try. It must not slow a first storm.
-- **Gateways' handshakes share the thread that answers the survey.** Moving them to the links' threads, and not dropping a second dial that has connected, are both untried.
+- **Gateways' handshakes share the thread that answers the survey.** Moving them to the links' threads is untried.
 - **One node usually wins every shard,** since it is proven first, and then meets every gateway's retries and watches on its one thread.
 - **Each shard reads the archive by itself,** with about ten requests, though only three streams are read. Sharing them would save about two thirds.
 - **A gateway waits in turn** for its links, the revocations and its leases, which took 4.5 to 5 s after it had found the cluster. Nearly all of that was spent waiting for owners.

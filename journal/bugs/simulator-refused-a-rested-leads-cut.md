@@ -1,0 +1,7 @@
+# The simulator's check refused a rightful cut
+
+**Found** by seed 1000000986, as `SPENDING_LIMIT`. A lot of a sealed sale was offered again, with a leader whose maximum was 1,000. Her other bids then used up the sale's default limit, and her maximum was cut to the price when the lot opened.
+
+**Cause.** The check was wrong. Such a lead uses no limit until its lot opens, but the check knew of only one cause for a cut, which is a restriction by staff.
+
+**Fix.** It also allows an `over_limit` cut of the lead that a sealed sale's lot opened with, if that bidder's bids in the sale add up to more than the limit. The check of the sealed book uses the same bound. A second reader checked the change.
