@@ -5,3 +5,8 @@
 **Cause.** The check was wrong. Such a lead uses no limit until its lot opens, but the check knew of only one cause for a cut, which is a restriction by staff.
 
 **Fix.** It also allows an `over_limit` cut of the lead that a sealed sale's lot opened with, if that bidder's bids in the sale add up to more than the limit. The check of the sealed book uses the same bound. A second reader checked the change.
+
+## A second such check
+
+Seed 1000001166 then failed as `ONE_SETTLEMENT`. A platform named the buyer of lot `1-R`, which had since been offered again twice and sold at the same price, and the books had `1-R-R-R`.
+A row goes to a lot's last offering on purpose, since a platform knows only its number. The check now takes the offering from the histories, requires it to be that lot or a re-offer of it, and holds the books to that offering and to the platform's price.

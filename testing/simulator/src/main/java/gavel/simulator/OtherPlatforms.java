@@ -11,6 +11,7 @@ import gavel.protocol.auction.OtherPlatform;
 import gavel.protocol.auction.Result;
 import gavel.protocol.auction.Settlement;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -33,12 +34,15 @@ final class OtherPlatforms {
 
   private record Relayed(Lot lot, String key, Result answer) {}
 
+  private record Named(Lot lot, long hammer) {}
+
   private final World world;
   private final Clients clients;
   private final Evidence evidence;
   private final Staff staff;
   private final List<Relayed> relayed = new ArrayList<>();
-  private final List<String> named = new ArrayList<>();
+  private final List<Named> named = new ArrayList<>();
+  private final List<String> purchases = new ArrayList<>();
 
   OtherPlatforms(World world, Clients clients, Evidence evidence, Staff staff) {
     this.world = world;
@@ -62,7 +66,7 @@ final class OtherPlatforms {
           command.build(),
           answer -> {
             if (answer.getPlaced().getAccepted() > answer.getPlaced().getUnchanged()) {
-              named.add(purchase(lot.sale(), lot.id(), hammer));
+              named.add(new Named(lot, hammer));
             }
           });
       return;
@@ -101,11 +105,24 @@ final class OtherPlatforms {
     Check.ONE_SETTLEMENT.require(
         adjusted.size() == named.size() && Set.copyOf(adjusted).size() == adjusted.size(),
         () -> "a platform named the buyers of " + named + ", but the histories have " + adjusted);
+    // A platform knows a lot by its number, so a row goes to a re-offer that was made meanwhile.
+    adjusted.sort(Comparator.comparing(Lot::id));
+    named.sort(Comparator.comparing(it -> it.lot().id()));
+    for (Named row : named) {
+      Lot bought = adjusted.stream().filter(it -> offers(it, row.lot())).findFirst().orElse(null);
+      Check.ONE_SETTLEMENT.require(bought != null, () -> row + " is in no history of that lot");
+      adjusted.remove(bought);
+      purchases.add(purchase(row.lot().sale(), Objects.requireNonNull(bought).id(), row.hammer()));
+    }
+  }
+
+  private static boolean offers(Lot later, Lot lot) {
+    return later.sale().equals(lot.sale()) && (later.id() + "-R").startsWith(lot.id() + "-R");
   }
 
   /** The books must have each of those adjustments once, at the price that the platform gave. */
   void check(Receiver receiver) {
-    List<String> told = named.stream().sorted().toList();
+    List<String> told = purchases.stream().sorted().toList();
     List<String> booked =
         receiver.export().stream()
             .filter(it -> it.getBuyer().equals(BUYER))
