@@ -12,7 +12,7 @@ They were written before the machines were borrowed. Only the full size has 300,
 
 [`bench/fleet`](../bench/fleet.d/README.md) ran the full storm: 20,000 bids in 3 s before 300,000 pages, with TLS and an archive in SeaweedFS. It had three four-core ledgers, two two-core gateways and 22 two-core broadcasters.
 For the zone it had three gateways and 33 broadcasters, which is the spare room that the manual asks for. A fault struck half-way through the bids.
-The pages were on 24 four-core machines in the first runs, which they saturated, and then on 30 or 34. The runs took about 390 core-hours.
+The pages were on 24 four-core machines in the first runs, which they saturated, and then on 30 or 34. The runs took about 380 core-hours.
 
 **Each row is one run, and three different sets of machines served them.** The rows from `ee7fcd69` on share one set, whose hosts took more as time went on. The load tool changed too, so a row shows all changes up to its commit, and no single one.
 Those have their own entries: [the pages' waits](returning-crowd.md), [an outage's messages](out-of-touch.md), [a page's return](a-pages-return.md), [a gateway's door](bids-first-at-the-door.md), [the start](starting-fast.md), [the ledger](ledger-in-a-storm.md), [a receipt's wait](a-receipts-wait.md) and [overload](cheaper-refusals.md).
@@ -50,7 +50,7 @@ A bid's connection that a gateway resets at its door counts as `disconnected`, a
 | `6725cab3`, with only 177,000 pages in | 10.8 | 29.3 | 18.8, 19.4 | | |
 | **`ee7fcd69`, with 2 million timers** | **7.9** | **12.2** | **11.3, 21.4** | **2.12** | **1.16** |
 | `8af612d8`, and the ledgers lose power again 13 s later | 39.4 | 40.6 | 39.8, 41.1 | 2.08 | 1.09 |
-| `99fbbd1e`, the same | SECOND |
+| `99fbbd1e`, the same, with 2,600 pages still arriving. The bids were in before the second fault | 5.7 | 10.8 | 11.8, 20.7 | 2.12 | 1.14 |
 
 The tool reported violations in two of these. At `8450defe` there were 488, from its own handling of a scout's state. At `0d9bfc38` there were 3,049, because I let it wait only 100 s and one shard's lots closed after 208 s. That delay was [a bug](bugs/crowd-in-waves-moved-ends-too-far.md).
 
@@ -126,7 +126,7 @@ Bids on streams took at most 121 ms, and those over HTTP up to 229, so the gatew
 
 ## Wrong guesses, and wasted runs
 
-- I took the time for pages to arrive as fixed, and spoiled four runs with too short a lead. It follows the gateways, which issue the tokens, and went from 69 to 114 s.
+- I took the time for pages to arrive as fixed, and spoiled or flawed five runs with too short a lead. It follows the gateways, which issue the tokens, and went from 69 to 114 s.
 - We took a low priority to make compiling free. These hosts cap a machine's total, so it was charged to the lanes as stolen time.
 - The load tool had three faults of its own that only these runs showed. [They are mended](bugs/load-tool-misled-after-faults.md).
 - Twice the crowd was not run.

@@ -4,7 +4,8 @@
 
 **Cause.** The check was wrong. Such a lead uses no limit until its lot opens, but the check knew of only one cause for a cut, which is a restriction by staff.
 
-**Fix.** It also allows an `over_limit` cut of the lead that a sealed sale's lot opened with, if that bidder's bids in the sale add up to more than the limit. The check of the sealed book uses the same bound. A second reader checked the change.
+**Fix.** It also allows an `over_limit` cut of the lead that a sealed sale's lot opened with, if that bidder's bids in the sale add up to more than the limit. A lot and its re-offers count once.
+A second reader agreed that the rules were right, but found the check less strict than it could be: it counts lots that the bidder had lost, and does not check how deep the cut was.
 
 ## A second such check
 

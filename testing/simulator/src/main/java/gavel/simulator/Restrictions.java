@@ -89,9 +89,17 @@ final class Restrictions {
 
   /** A lead on a sealed lot uses no limit until the lot opens, so other lots may have taken it. */
   void checkRestedLeads(Map<Lot, List<Event>> histories) {
+    // A lot and its re-offers are the same goods, and count once.
+    Map<Lot, List<Event>> byGoods = new HashMap<>();
+    histories.forEach(
+        (lot, events) ->
+            byGoods
+                .computeIfAbsent(
+                    new Lot(lot.sale(), lot.id().replaceAll("(-R)+$", "")), _ -> new ArrayList<>())
+                .addAll(events));
     for (Cut cut : cutsOfRestedLeads) {
       Check.SPENDING_LIMIT.require(
-          SealedBooks.mostCommitted(histories, cut.lot().sale(), cut.event().getBidder())
+          SealedBooks.mostCommitted(byGoods, cut.lot().sale(), cut.event().getBidder())
               > Staff.LIMIT,
           () -> cut.lot() + " had no cause for " + cut.event());
     }
