@@ -11,3 +11,8 @@ A second reader agreed that the rules were right, but found the check less stric
 
 Seed 1000001166 then failed as `ONE_SETTLEMENT`. A platform named the buyer of lot `1-R`, which had since been offered again twice and sold at the same price, and the books had `1-R-R-R`.
 A row goes to a lot's last offering on purpose, since a platform knows only its number. The check now takes the offering from the histories, requires it to be that lot or a re-offer of it, and holds the books to that offering and to the platform's price.
+
+## A third
+
+Seed 1000001278 failed as `LINKED_LOTS`. A timely bid was applied 189 ms after its lot's end, and so was dated 1 ms before that end. In the same millisecond staff voided another lot of its closing group, which was therefore not extended.
+The check took the bid's date for its place in the log. It now passes over only a bid that is dated so, beside a lot that staff closed no later than the bid's next event. That the void came first is inferred from the two histories.

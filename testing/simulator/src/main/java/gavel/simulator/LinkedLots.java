@@ -44,8 +44,15 @@ final class LinkedLots {
               && bid.getEndsAt() > led.get(i - 1).getEndsAt()
               && bid.getPrice() != led.get(i - 1).getPrice()
               && bid.getVersion() == led.get(i - 1).getVersion() + 1;
+      // A timely bid that is applied after the end is dated just before it, so it may have followed
+      // a later close by staff.
+      boolean mayHaveFollowed =
+          bid.getAt() == led.get(i - 1).getEndsAt() - 1
+              && !close.getBy().isEmpty()
+              && close.getAt() <= led.get(Math.min(i + 1, led.size() - 1)).getAt();
       boolean wasOpen =
-          followed.getFirst().getAt() < bid.getAt()
+          !mayHaveFollowed
+              && followed.getFirst().getAt() < bid.getAt()
               && bid.getAt() < Math.min(close.getAt(), close.getEndsAt());
       Check.LINKED_LOTS.require(
           !extended || !wasOpen || close.getEndsAt() >= bid.getEndsAt(),
