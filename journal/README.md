@@ -232,6 +232,7 @@ commit, `1a6cd07`, so their hashes here only tell them apart.
 - [A receipt's wait at a broadcaster, and the storm's slowest broadcasters](a-receipts-wait.md)
 - [A ledger's thread in a first storm](ledger-in-a-storm.md)
 - [From a start to the first receipt](starting-fast.md)
+- [Timing each change: an attempt that gave no figures](timing-each-change.md)
 
 ## Checking it
 
