@@ -25,3 +25,7 @@ Nine storms in a row left 67 s for each, its cluster's start and its audit inclu
 - Time one storm on that machine first, and size the rounds from it.
 - Print each storm's line as it ends.
 - Compare the first and last builds first, and bisect only if they differ by more than the spread between runs.
+
+## The cause
+
+`bench/storm` turns some of `gavel up`'s gateways into broadcasters, and drops the options that those lack. Gateways had just gained `--archive`, for photographs, so each broadcaster refused to start and the script waited a minute for it. That spoiled every later build of the series, and is mended.
