@@ -29,3 +29,17 @@ Nine storms in a row left 67 s for each, its cluster's start and its audit inclu
 ## The cause
 
 `bench/storm` turns some of `gavel up`'s gateways into broadcasters, and drops the options that those lack. Gateways had just gained `--archive`, for photographs, so each broadcaster refused to start and the script waited a minute for it. That spoiled every later build of the series, and is mended.
+
+## All the changes together
+
+With the script mended, the two builds took turns on a 32-core machine that ran nothing else, each with its own load tool.
+
+    GAVEL_CORES=4 PIN=gateways GATEWAYS=1 BROADCASTERS=2 bench/storm hot-lot --watchers 25000 --bids 1667
+
+| p99, ms | `eb83305c` | `3197c3c4` |
+|---|---|---|
+| Bid to screen | 169, 179, 155 | 159, 143, 160 |
+| Receipts | 15.6, 15.7, 15.9 | 11.0, 10.0, 12.4 |
+| Closes | 14.8, 10.8, 10.3 | 9.5, 7.8, 10.0 |
+
+Receipts gained. The screens' ranges overlap, so no gain is shown there. No single commit has been timed.
