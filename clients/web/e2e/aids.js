@@ -98,6 +98,9 @@ export const AIDS = {
       await fits(page, `aids-${name}`);
     await type(clerk, "u");
     await ada.locator(".sale-message").waitFor({ state: "detached" });
+    await clerk.locator(".waiting:empty").waitFor({ state: "attached" });
+    for (const page of [clerk, auctioneer])
+      await until(async () => !(await page.innerText("body")).includes("The sale is paused"));
     await sees(clerk, ".block .badge", "On the block");
     await type(clerk, "hn");
     await sees(auctioneer, ".block h2", "Jug 3");
