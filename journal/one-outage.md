@@ -26,7 +26,7 @@ Only the last was built. The others were weighed by reading.
 | Count jams only after a fault | A flood with no fault would shut bidders out, and nothing would move |
 | Log pieces while doors are jammed, within two bounds | Chosen |
 
-After a fault any door counts, for two minutes, and the grace grows. With no fault, half of the ways in must be jammed, the gaps are short, and there are 30 s of them in ten minutes [for each sale](bugs/early-crowd-used-up-the-doors-time.md).
+After a fault any door counts, for two minutes, and the grace grows. With no fault, half of the ways in must be jammed, the gaps are short and [need a bid that was kept out](waiting-for-a-door.md), and there are 30 s of them in ten minutes [for each sale](bugs/early-crowd-used-up-the-doors-time.md).
 A crowd that arrives before a sale jams doors too, and a growing grace would then move lots that are a minute away.
 
 The allowance returns all at once. If it trickled back, a flood could buy a gap of 2 s with each 100 ms of it, and hold a lot for ever.

@@ -229,6 +229,9 @@ public final class Deadlines {
    */
   public static final long TURNED_AWAY = TURN;
 
+  /** By now a connection has been turned away, or has had its handshake and sent its bid. */
+  public static final long LONGEST_ENTRY = TURNED_AWAY + STEP;
+
   /** A crowd that a fault has cut off dials within this time, and never pauses for longer. */
   public static final long RETURN = 10_000;
 
@@ -350,6 +353,7 @@ public final class Deadlines {
     requireRising(RELINK, REVOKE, LAST_WORD);
     requireRising(2 * TURNED_AWAY + LEAST_CALL, ANSWER);
     requireRising(DOOR, TURNED_AWAY, GAP, RETURN, JAM_ALLOWANCE, LONGEST_RETURN, JAM_PERIOD);
+    requireRising(TURNED_AWAY, LONGEST_ENTRY, UNDECIDED);
     requireRising(OFFER, REVISIT, IN_USE, VISIT);
     requireRising(REVOCATION_POLL, REVOCATION_CALL, REVOCATION_STALL, REVOCATION);
     requireRising(ARCHIVE_GATHER, IDLE_ENTRY, ARCHIVE_IDLE);

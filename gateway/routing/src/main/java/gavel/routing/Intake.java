@@ -204,6 +204,8 @@ public final class Intake {
   /** The sales whose ends must move for a {@link Hold}. */
   final TurnedAway keptOpen = new TurnedAway();
 
+  final DoorWaits door;
+
   private final Loop loop;
   private final Backlogs backlogs = new Backlogs();
   private final SequencedSet<Hold> holds = new LinkedHashSet<>();
@@ -213,11 +215,11 @@ public final class Intake {
   private @Nullable Reading resumed;
   private @Nullable Deferral deferred;
   private long cameAt = Long.MAX_VALUE;
-  private long doorJammedUntil = Long.MIN_VALUE;
   private @Nullable Connection connection;
 
   public Intake(Loop loop) {
     this.loop = loop;
+    door = new DoorWaits(loop);
     unreadInput = new Unread(loop);
     unaccepted = new Unread(loop);
   }
@@ -256,14 +258,11 @@ public final class Intake {
 
   /** Call often while new connections queue for handshakes, with the longest of their waits. */
   public void waitedAtDoor(long millis) {
-    if (millis >= Deadlines.DOOR) {
-      // Those who gave up need time to dial again.
-      doorJammedUntil = loop.millis() + Deadlines.GAP;
-    }
+    door.longestIs(millis);
   }
 
   public boolean isDoorJammed() {
-    return loop.millis() < doorJammedUntil;
+    return door.isJammed();
   }
 
   /** When the deadline of the request in hand began to run. */
@@ -328,6 +327,10 @@ public final class Intake {
 
   /** The date of a bid that is being handled now. */
   Reading reading() {
+    Connection source = source();
+    if (source != null && door.isJammed()) {
+      door.bidWaited(source.waitedAtDoor());
+    }
     return resumed != null ? resumed : present();
   }
 

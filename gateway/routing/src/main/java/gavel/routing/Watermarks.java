@@ -208,6 +208,7 @@ final class Watermarks {
     // cannot.
     watermark.setDoorJammed(
         intake.isDoorJammed() && (!cell.byInvitation() || cell.isHome(node.heartbeat.getCell())));
+    intake.door.keptOutUntil().ifPresent(until -> watermark.setKeptOutUntil(clock.latest(until)));
     if (cell.isGuestAt(node.heartbeat.getCell())) {
       Watermark.Visits.Builder visits = watermark.getVisitsBuilder();
       shardsOf(node)

@@ -62,9 +62,13 @@ abstract class ClosingLot {
     at(until, () -> cuts.forEach(cluster.network::mend));
   }
 
-  /** Has new connections wait long for their handshakes, at every gateway that is running. */
+  /** Has new connections wait until they are turned away, at every gateway that is running. */
   void jamDoors(long from, long until) {
-    Consumer<Router> jam = router -> router.intake().waitedAtDoor(Deadlines.DOOR);
+    jamDoors(from, until, Deadlines.TURNED_AWAY);
+  }
+
+  void jamDoors(long from, long until, long longestWait) {
+    Consumer<Router> jam = router -> router.intake().waitedAtDoor(longestWait);
     for (long time = from; time <= until; time += 500) {
       at(time, () -> cluster.gateways.forEach(gateway -> gateway.tell(jam)));
     }

@@ -2,10 +2,17 @@ package gavel.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import gavel.ports.Deadlines;
+import gavel.protocol.auction.LotEntry;
+import gavel.protocol.auction.LotStatus;
+import gavel.protocol.auction.LotView;
 import gavel.protocol.auction.Result;
+import gavel.routing.Intake;
+import gavel.routing.Router;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -22,6 +29,69 @@ class JammedDoorsTest extends ClosingLot {
   void aJamThatIsOverBeforeTheLastSecondsMovesNoEnd() {
     jamDoors(-70_000, -5000);
     assertThat(closed().getView().getEndsAt()).isEqualTo(end);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {-3500, -1500, -200})
+  void aBriefJamThatKeepsNoBidOutOnlyDelaysTheClose(long from) {
+    jamDoors(from, from + 1000, 700);
+
+    LotEntry lot = closed();
+    assertThat(lot.getView().getEndsAt()).isEqualTo(end);
+    assertThat(lot.getSettlement().getSettlement().getClosedAt() - end).isLessThan(1800);
+  }
+
+  /** Each bidder dialled 150 ms before the end, and the handshake took 300 ms after the wait. */
+  @ParameterizedTest
+  @ValueSource(longs = {150, 600, 990})
+  void aBidThatABriefJamDelaysPastTheEndCounts(long wait) {
+    jamDoors(-500, 1000, 990);
+    bidAfterWaitingAtTheDoor(-150 + wait + 300, wait);
+
+    assertThat(closed().getView().getStatus()).isEqualTo(LotStatus.SOLD);
+  }
+
+  @Test
+  void oneThatGotInBeforeTheEndMovesNothing() {
+    jamDoors(-1500, -500, 700);
+    bidAfterWaitingAtTheDoor(-300, 700);
+
+    LotView lot = closed().getView();
+    assertThat(lot.getStatus()).isEqualTo(LotStatus.SOLD);
+    assertThat(lot.getEndsAt()).isEqualTo(end);
+  }
+
+  @Test
+  void oneThatDidNotWaitIsStillLate() {
+    jamDoors(-500, 1000, 700);
+    bidAfterWaitingAtTheDoor(400, 0);
+
+    LotView lot = closed().getView();
+    assertThat(lot.getStatus()).isNotEqualTo(LotStatus.SOLD);
+    assertThat(lot.getEndsAt()).isEqualTo(end);
+  }
+
+  @Test
+  void aConnectionThatIsTurnedAwayAfterTheEndHasTimeToDialAgain() {
+    jamDoors(-500, 500, 700);
+    jamDoors(900, 900);
+    List<Result> answers = bidAt(2700, 0);
+
+    closed();
+    assertThat(answers).singleElement().matches(Result::hasReceipt);
+  }
+
+  private void bidAfterWaitingAtTheDoor(long readAt, long wait) {
+    record Waited(long openedAt, long acceptedAt, long quietFor, long waitedAtDoor)
+        implements Intake.Connection {}
+    ByteString bid = command(LOT.id(), 100).toByteString();
+    Consumer<Router> read =
+        router -> {
+          router.intake().swapConnection(new Waited(0, 0, 0, wait));
+          Clients.bid(router, bid, _ -> {});
+          router.intake().swapConnection(null);
+        };
+    at(readAt, () -> cluster.gateways.getFirst().tell(read));
   }
 
   @Test

@@ -202,6 +202,7 @@ public final class LaneLink {
         hasDied,
         // A broadcaster's signed-in pages may all be in its queue, so it need not be visiting.
         mark.getDoorJammed() && (mark.getLeasesBySale() || stage != Stage.ELSEWHERE),
+        mark.hasKeptOutUntil() ? mark.getKeptOutUntil() : NEVER,
         mark.getSalesInUseList(),
         mark.getSalesReadList().stream().filter(hasSale).toList(),
         mark.getLeasesBySale() && mark.getHeartbeat() > ownedAt

@@ -9,6 +9,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * Keeps lots open while new connections queue for their handshakes. Nothing tells a bidder's from a
@@ -23,6 +24,10 @@ final class Doors {
   private final OwedTime owed;
   private final long ownedAt;
   private final Map<String, Held> held = new HashMap<>();
+
+  /** The sales whose closes wait for a jam, and how far their bids must all have got in. */
+  private final Map<String, Long> entered = new HashMap<>();
+
   private long faultAt;
 
   /** The last fault that the next owner would know of. */
@@ -40,6 +45,15 @@ final class Doors {
     reviewedAt = now;
     faultAt = table.hasFaultAt() ? table.getFaultAt() - stamp + now : NEVER;
     loggedFaultAt = faultAt;
+  }
+
+  Set<String> waitingSales() {
+    return entered.keySet();
+  }
+
+  /** No end of this sale up to this time need wait for a door. */
+  long watermark(String sale) {
+    return entered.getOrDefault(sale, Long.MAX_VALUE);
   }
 
   /** Notes something that may have cost many clients their connections. */
@@ -69,6 +83,7 @@ final class Doors {
     long now = at.now();
     long elapsed = now - reviewedAt;
     reviewedAt = now;
+    entered.clear();
     Outage outage = at.outage();
     // The last owner may have handed over in the midst of it.
     if (outage.until() <= ownedAt) {
@@ -85,7 +100,7 @@ final class Doors {
         owed.turnedAway(Gap.EVERY_SALE, now, isRecent ? outage.since() : at.finalAt());
       }
     } else if (areMostWaysInJammed(lanes, now)) {
-      holdEndingSales(elapsed, now);
+      holdEndingSales(lanes, elapsed, now);
     }
   }
 
@@ -107,18 +122,38 @@ final class Doors {
     return jammed > 0 && 2 * jammed >= all;
   }
 
+  /** A close waits until those who came before its end are in. Only a bid kept out moves it. */
+  private void holdEndingSales(Collection<TrackedLane> lanes, long elapsed, long now) {
+    long readThrough = now;
+    long keptOutUntil = NEVER;
+    for (TrackedLane lane : lanes) {
+      if (lane.isWayIn(now) && lane.report.isJammed(now)) {
+        readThrough = Math.min(readThrough, lane.report.answeredElsewhere());
+        keptOutUntil = Math.max(keptOutUntil, lane.report.keptOutUntil());
+      }
+    }
+    held.values().removeIf(it -> now >= it.since() + Deadlines.JAM_PERIOD);
+    for (String sale : host.salesEndingWithin(Deadlines.GAP)) {
+      if (spendAllowance(sale, elapsed, now)) {
+        entered.put(sale, readThrough - Deadlines.LONGEST_ENTRY);
+      }
+    }
+    if (keptOutUntil != NEVER) {
+      for (String sale : host.salesEndingWithin(keptOutUntil - now)) {
+        if (entered.containsKey(sale)) {
+          owed.turnedAway(sale, Math.min(now, keptOutUntil), Gap.JUST_NOW);
+        }
+      }
+    }
+  }
+
   /**
    * Each sale has its own allowance, and uses it only while it is held. That comes back all at
    * once, since a trickle would be enough to hold a lot open.
    */
-  private void holdEndingSales(long elapsed, long now) {
-    held.values().removeIf(it -> now >= it.since() + Deadlines.JAM_PERIOD);
-    for (String sale : host.salesEndingWithin(Deadlines.GAP)) {
-      Held before = held.getOrDefault(sale, new Held(0, now));
-      held.put(sale, new Held(before.millis() + elapsed, before.since()));
-      if (before.millis() < Deadlines.JAM_ALLOWANCE) {
-        owed.turnedAway(sale, now, Gap.JUST_NOW);
-      }
-    }
+  private boolean spendAllowance(String sale, long elapsed, long now) {
+    Held before = held.getOrDefault(sale, new Held(0, now));
+    held.put(sale, new Held(before.millis() + elapsed, before.since()));
+    return before.millis() < Deadlines.JAM_ALLOWANCE;
   }
 }

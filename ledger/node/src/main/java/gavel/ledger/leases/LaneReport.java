@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * @param isGuest whether it is at home in another cell
  * @param hasDied whether there is more than silence to show that its process has gone
  * @param doorJammed whether clients who may be this shard's bidders wait long to connect to it
+ * @param keptOutUntil an end before this may have come while that kept a bid out, or {@link #NEVER}
  * @param salesInUse the sales that its bidders are using
  * @param salesRead those that others have lately read there, if it is in another region
  * @param onlySales those that its lease covers, or null for all
@@ -49,6 +50,7 @@ public record LaneReport(
     boolean isGuest,
     boolean hasDied,
     boolean doorJammed,
+    long keptOutUntil,
     List<String> salesInUse,
     List<String> salesRead,
     @Nullable List<String> onlySales) {
@@ -109,6 +111,7 @@ public record LaneReport(
         false,
         false,
         false,
+        NEVER,
         List.of(),
         List.of(),
         null);

@@ -11,6 +11,7 @@ import gavel.protocol.directory.SickGateway;
 import gavel.protocol.wire.GatewayHeartbeat;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -158,7 +159,8 @@ public final class Leases {
 
   /** This sale's ends up to this time may be made final. */
   public long watermark(String sale) {
-    return Math.min(watermark.of(sale, host::houseOf), stragglers.watermark(sale));
+    long brief = Math.min(stragglers.watermark(sale), doors.watermark(sale));
+    return Math.min(watermark.of(sale, host::houseOf), brief);
   }
 
   /** No sale's own watermark is later. */
@@ -175,9 +177,11 @@ public final class Leases {
     return watermark.of(mayEnd, host::houseOf);
   }
 
-  /** The sales that also wait for a lane that has none. */
+  /** The sales that also wait for a lane that has none, or for a jammed door. */
   public Set<String> salesWithStragglers() {
-    return stragglers.sales();
+    Set<String> sales = new HashSet<>(stragglers.sales());
+    sales.addAll(doors.waitingSales());
+    return sales;
   }
 
   /** Until this time the sale's bidders may be retrying, or moving to another gateway. */

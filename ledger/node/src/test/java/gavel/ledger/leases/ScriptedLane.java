@@ -69,6 +69,7 @@ final class ScriptedLane {
             false,
             false,
             doorJammed,
+            doorJammed ? now + Deadlines.GAP : NEVER,
             List.of(),
             List.of(),
             null));
