@@ -20,7 +20,7 @@ class DiskSharesTest {
   private static final Space FILLING = new Space(100_000, 250_000);
   private static final Space NEARLY_FULL = new Space(10_000, 1_000_000);
 
-  private final CalmSale calm = new CalmSale(1, 3, false);
+  private CalmSale calm = new CalmSale(1, 3, false);
 
   @BeforeEach
   void storeLongLots() {
@@ -65,6 +65,40 @@ class DiskSharesTest {
   @ValueSource(ints = {0, 1, 2})
   void oneFullDiskStopsNoBid(int machine) {
     report(machine, new Space(1, 1_000_000));
+    assertThat(refusal(bid("big"))).isEmpty();
+    assertThat(refusal(bid("big"))).isEqualTo("already_leading");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void aHouseThatItselfFillsOneSmallDiskIsPausedBeforeThatLedgerStops(int machine) {
+    assertThat(refusal(sale("small"))).isEmpty();
+    report(machine, new Space(10_000, 150_000));
+
+    assertThat(refusal(bid("big"))).isEqualTo("paused");
+    assertThat(refusal(bid("big"))).isEqualTo("too_large");
+    assertThat(List.of(lot("small", 0), bid("small")))
+        .allSatisfy(command -> assertThat(refusal(command)).isEmpty());
+  }
+
+  @Test
+  void aHouseThatIsAloneGoesOnWithTheQuorum() {
+    calm = new CalmSale(1, 3, false);
+    calm.bidding = false;
+    assertThat(refusal(sale(Messages.HOUSE))).isEmpty();
+    for (int lot = 0; lot < 10; lot++) {
+      assertThat(refusal(lot(Messages.HOUSE, lot))).isEmpty();
+    }
+    report(0, new Space(10_000, 150_000));
+
+    assertThat(refusal(bid(Messages.HOUSE))).isEmpty();
+    assertThat(refusal(bid(Messages.HOUSE))).isEqualTo("already_leading");
+  }
+
+  @Test
+  void aDiskThatOtherThingsFillPausesNoHouseForAnother() {
+    assertThat(refusal(sale("small"))).isEmpty();
+    report(0, NEARLY_FULL);
     assertThat(refusal(bid("big"))).isEmpty();
     assertThat(refusal(bid("big"))).isEqualTo("already_leading");
   }

@@ -25,7 +25,8 @@ import org.slf4j.LoggerFactory;
  * Keeps one house from filling the disks that all share. A node whose disk is over half full names
  * each house whose records would not fit twice in what is left, and the owners of its shards take
  * no more of those houses' sales and lists. Once it is nine tenths full, it also names any house
- * that has four times what is left as out of room.
+ * that has four times what is left as out of room, and one whose records are what fills it as
+ * crowding the others out.
  */
 public final class DiskShares {
   /** Nothing was recorded. */
@@ -41,6 +42,9 @@ public final class DiskShares {
 
   private static final int OUT_OF_ROOM = 4;
 
+  /** A house that has this part of a disk, before any copies, is what fills it. */
+  private static final int CROWDING_PART = 5;
+
   private static final long REVIEW_MILLIS = 1_000;
 
   /** Longer than a restart, which must pause no sale. */
@@ -51,6 +55,7 @@ public final class DiskShares {
   private final Map<String, Long> silentSince = new HashMap<>();
   private List<String> overShare = List.of();
   private List<String> outOfRoom = List.of();
+  private List<String> crowdingOut = List.of();
   private Database.Space space;
   private long reviewAt = Long.MIN_VALUE;
 
@@ -84,12 +89,29 @@ public final class DiskShares {
           .log("the disk is nearly full; these houses' sales pause if most replicas' are");
     }
     outOfRoom = full;
+    reviewCrowding();
     noteSilences(now);
     for (Replica replica : replicas) {
       if (replica.owner() instanceof AuctionOwner owner) {
         owner.setOutOfRoom(outOfRoom(replica));
       }
     }
+  }
+
+  /** A house that is alone here harms no other, and its sales are better off with the quorum. */
+  private void reviewCrowding() {
+    List<String> houses =
+        outOfRoom.isEmpty() || housesOver(0).size() == 1
+            ? List.of()
+            : housesOver(space.size() / CROWDING_PART).stream()
+                .filter(outOfRoom::contains)
+                .toList();
+    if (!crowdingOut.containsAll(houses)) {
+      LOG.atError()
+          .addKeyValue("houses", houses)
+          .log("these houses have nearly filled a disk that others need, so their sales pause");
+    }
+    crowdingOut = houses;
   }
 
   private List<String> housesOver(long bytes) {
@@ -114,10 +136,14 @@ public final class DiskShares {
 
   public void describe(PeerHeartbeat.Builder heartbeat) {
     heartbeat.addAllHousesOverShare(overShare).addAllHousesOutOfRoom(outOfRoom);
+    heartbeat.addAllHousesCrowdingOut(crowdingOut);
     heartbeat.setRevivalRoom(RevivalBudget.roomOn(space, replicas));
   }
 
-  /** The houses for which no quorum of the shard has room. A minority's full disks stop nobody. */
+  /**
+   * The houses for which no quorum of the shard has room, and those that crowd others out of any
+   * one disk. A minority's disks that are full of other things stop nobody.
+   */
   private Set<String> outOfRoom(Replica replica) {
     List<String> voters = replica.raft().membership().getVotersList();
     List<String> named = new ArrayList<>(outOfRoom);
@@ -125,6 +151,8 @@ public final class DiskShares {
     long gone = voters.stream().filter(this::isGone).count();
     Set<String> houses = new HashSet<>(named);
     houses.removeIf(house -> 2 * (Collections.frequency(named, house) + gone) < voters.size());
+    houses.addAll(crowdingOut);
+    heartbeats(replica).forEach(heard -> houses.addAll(heard.getHousesCrowdingOutList()));
     return houses;
   }
 
