@@ -51,6 +51,19 @@ class DirectorySharesTest {
   }
 
   @Test
+  void newSalesAloneUseUpAHousesShare() {
+    report(0, new Space(100_000, 2_000_000));
+    int placed = 0;
+    while (placed < 1_000 && place("flood", "sale-" + placed).hasFacts()) {
+      placed++;
+      calm.world.run(100);
+    }
+
+    assertThat(placed).isBetween(50, 100);
+    assertThat(place("small")).matches(Answer::hasFacts);
+  }
+
+  @Test
   void aRestartGivesNoNewShare() {
     calm.cluster.machines.getLast().stop(true);
     calm.cluster.machines.getLast().start();
@@ -115,7 +128,11 @@ class DirectorySharesTest {
   }
 
   private Answer place(String house) {
-    var sale = FindSale.newBuilder().setSale(house).setHouse(house).setPlace(true);
+    return place(house, house);
+  }
+
+  private Answer place(String house, String id) {
+    var sale = FindSale.newBuilder().setSale(id).setHouse(house).setPlace(true);
     return ask(Ask.newBuilder().setFindSale(sale));
   }
 
