@@ -156,7 +156,7 @@ final class Director {
       case CLAIM_IDS -> houses.claim(ask.getClaimIds(), reply);
       case RELEASE_PREFIX -> houses.release(ask.getReleasePrefix(), reply);
       case REVOKE -> houses.revoke(ask, reply);
-      case LIST_REVOCATIONS -> houses.listRevocations(ask.getListRevocations().getSince(), reply);
+      case LIST_REVOCATIONS -> houses.listRevocations(ask.getListRevocations(), reply);
       case CHANGE_HOUSE -> houses.edit(ask, reply);
       case READ_HOUSE -> houses.read(ask.getReadHouse(), reply);
       case SET_HOME -> houses.setHome(ask.getSetHome(), reply);

@@ -8,6 +8,7 @@ import gavel.protocol.directory.Fact;
 import gavel.protocol.directory.HouseHome;
 import gavel.protocol.directory.HouseIds;
 import gavel.protocol.directory.HousePrefix;
+import gavel.protocol.directory.ListRevocations;
 import gavel.protocol.directory.Revocation;
 import gavel.protocol.house.HouseBidder;
 import gavel.protocol.house.HouseChange;
@@ -116,9 +117,14 @@ final class HouseRequests {
         });
   }
 
-  void listRevocations(long since, Consumer<Answer> reply) {
-    log.confirm(
-        DirectoryLog.answer(reply, () -> ControlAnswers.of(records.revocationsSince(since))));
+  /** A gateway's own pull takes no turn, since its tokens wait for it. */
+  void listRevocations(ListRevocations asked, Consumer<Answer> reply) {
+    Supplier<Answer> page = () -> ControlAnswers.of(records.revocationsSince(asked.getSince()));
+    if (asked.getForHouse().isEmpty()) {
+      log.confirm(DirectoryLog.answer(reply, page));
+    } else {
+      lists.read(asked.getForHouse(), reply, page);
+    }
   }
 
   void edit(Ask ask, Consumer<Answer> reply) {

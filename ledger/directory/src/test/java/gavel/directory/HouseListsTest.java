@@ -9,6 +9,7 @@ import gavel.protocol.directory.Ask;
 import gavel.protocol.directory.Control;
 import gavel.protocol.directory.Fact;
 import gavel.protocol.directory.Facts;
+import gavel.protocol.directory.ListRevocations;
 import gavel.protocol.directory.Pull;
 import gavel.protocol.house.HouseBidder;
 import gavel.protocol.house.HouseChange;
@@ -90,5 +91,21 @@ class HouseListsTest {
     assertThat(crowd).hasSize(ListTurns.MAX_WAITING);
     assertThat(crowd.stream().filter(Answer::hasHouse).count()).isBetween(8L, 30L);
     assertThat(crowd.getLast().hasHouse()).as("the last few are no crowd").isTrue();
+  }
+
+  @Test
+  void staffsListsOfRevocationsTakeTheirHousesTurnsAndAGatewaysOwnTakesNone() {
+    Agent owner = cluster.node(cluster.group(0).leader).agent;
+    List<Answer> crowd = new ArrayList<>();
+    var link = new ToyCluster.Wire(Link.Role.GATEWAY, it -> crowd.add(it.getControl().getAnswer()));
+    var pull = ListRevocations.newBuilder().setConfirmed(true);
+    var list = Ask.newBuilder().setListRevocations(pull.clone().setForHouse("h")).setDirect(true);
+    for (int n = 0; n < ListTurns.MAX_WAITING; n++) {
+      owner.received(link, Control.newBuilder().setAsk(list).build());
+    }
+
+    assertThat(crowd).hasSize(ListTurns.MAX_WAITING / 2).allMatch(Answer::getOverloaded);
+    assertThat(cluster.ask(0, Link.Role.GATEWAY, Ask.newBuilder().setListRevocations(pull)))
+        .matches(Answer::hasFacts);
   }
 }

@@ -104,7 +104,7 @@ final class RevocationRoutes {
   private static void collect(ApiCall call, long since, List<Fact> found) {
     int limit = call.request().limit();
     String house = call.request().caller().house();
-    var news = ListRevocations.newBuilder().setSince(since).setConfirmed(true);
+    var news = ListRevocations.newBuilder().setSince(since).setConfirmed(true).setForHouse(house);
     call.ask(
         Ask.newBuilder().setListRevocations(news).build(),
         answer -> {
