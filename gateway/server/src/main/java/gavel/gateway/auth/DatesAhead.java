@@ -9,9 +9,15 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 
-/** Each person's dates that were still to come when tokens showed them. Any thread may use it. */
+/**
+ * The dates of one house's people that were still to come when tokens showed them. Any thread may
+ * use it.
+ */
 final class DatesAhead {
-  private static final int MOST = 100_000;
+  static final int MOST = 100_000;
+
+  /** Each new one copies the rest. */
+  static final int MOST_FAR_OF_A_PERSON = 1_024;
 
   /** Raising a revocation past a date further ahead would lock its holder out for as long. */
   private static final Duration NEAR = Duration.ofDays(1);
@@ -34,12 +40,17 @@ final class DatesAhead {
     return date - now > NEAR.toMillis();
   }
 
-  void note(Person person, long date, long now) {
+  /** Returns false if there is no room for it. */
+  boolean note(Person person, long date, long now) {
     if (!isFar(date, now)) {
       latestNear.asMap().merge(person, date, Math::max);
     } else if (!far(person).contains(date)) {
+      if (far(person).size() >= MOST_FAR_OF_A_PERSON) {
+        return false;
+      }
       far.asMap().merge(person, Set.of(date), DatesAhead::union);
     }
+    return true;
   }
 
   private static Set<Long> union(Set<Long> some, Set<Long> others) {
@@ -51,8 +62,8 @@ final class DatesAhead {
     return latestNear.asMap().getOrDefault(person, 0L);
   }
 
-  List<Person> nearIn(String house) {
-    return latestNear.asMap().keySet().stream().filter(it -> it.house().equals(house)).toList();
+  List<Person> near() {
+    return List.copyOf(latestNear.asMap().keySet());
   }
 
   Set<Long> far(Person person) {

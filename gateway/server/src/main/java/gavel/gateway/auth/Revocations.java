@@ -8,9 +8,11 @@ import gavel.routing.Failure;
 import gavel.routing.Permit;
 import gavel.routing.Router;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
@@ -47,7 +49,9 @@ public final class Revocations {
   }
 
   private final RevokedPeople dates = new RevokedPeople();
-  private final DatesAhead shown = new DatesAhead();
+
+  /** By house, since one that controls its provider can sign any dates for any number of people. */
+  private final Map<String, DatesAhead> shown = new ConcurrentHashMap<>();
 
   /**
    * Those whose revocations were made to cover a later date here, which the directory has yet to
@@ -190,7 +194,8 @@ public final class Revocations {
   /**
    * Call it for a good token with a date that is still to come, as a fast clock gives.
    *
-   * @throws Problem 401 if that is too far ahead to show that the token followed a revocation
+   * @throws Problem 401 if that is too far ahead to show that the token followed a revocation, or
+   *     cannot be remembered for a later one
    */
   void checkDatesAhead(Caller caller, long now) {
     Lineage lineage = caller.lineage();
@@ -201,9 +206,11 @@ public final class Revocations {
   }
 
   private void checkDate(Person person, long date, long now) {
-    if (date > now) {
-      shown.note(person, date, now);
-    }
+    // A revocation keeps what has been noted, and that is in no cap of the directory's.
+    boolean mayOutliveRevocation =
+        date > now
+            && (dates.countIn(person.house()) >= DatesAhead.MOST
+                || !shownIn(person).note(person, date, now));
     Revoked revoked = dates.of(person);
     if (!revoked.equals(Revoked.NEVER) && date > revoked.at() && DatesAhead.isFar(date, now)) {
       throw new Problem(
@@ -211,6 +218,14 @@ public final class Revocations {
           "token_revoked",
           "the token is dated over a day ahead, so it counts as older than a revocation");
     }
+    if (mayOutliveRevocation) {
+      throw Problem.unauthorized(
+          "the token is dated ahead, as too many others have been; correct its issuer's clock");
+    }
+  }
+
+  private DatesAhead shownIn(Person person) {
+    return shown.computeIfAbsent(person.house(), _ -> new DatesAhead());
   }
 
   /**
@@ -228,10 +243,10 @@ public final class Revocations {
     dates.put(person, after);
     if (isNews && person.isEveryone()) {
       // To raise the house's own date would lock everyone out.
-      shown.nearIn(person.house()).forEach(this::raisePastShownDates);
+      shownIn(person).near().forEach(this::raisePastShownDates);
     } else if (isNews) {
       raisePastShownDates(person);
-      for (long date : shown.far(person)) {
+      for (long date : shownIn(person).far(person)) {
         if (date > after.askedAt() && !dates.has(person.dated(date))) {
           postdate(person.dated(date), new Revoked(after.askedAt(), after.askedAt()));
         }
@@ -242,7 +257,7 @@ public final class Revocations {
 
   private void raisePastShownDates(Person person) {
     Revoked revoked = dates.of(person);
-    long near = shown.latestNear(person);
+    long near = shownIn(person).latestNear(person);
     if (near >= revoked.at()) {
       postdate(person, new Revoked(revoked.askedAt(), near + 1));
     }

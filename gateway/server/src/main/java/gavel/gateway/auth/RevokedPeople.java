@@ -35,6 +35,10 @@ final class RevokedPeople {
     return !own(person).equals(Revoked.NEVER);
   }
 
+  int countIn(String house) {
+    return byHouse.getOrDefault(house, Map.of()).size();
+  }
+
   List<Person> all() {
     return byHouse.values().stream().flatMap(people -> people.keySet().stream()).toList();
   }
