@@ -63,6 +63,11 @@ public interface ObjectStore {
     return list(folder, name.substring(0, name.length() - 1), 16).contains(name);
   }
 
+  /** The bytes that are left once it is over half full. Until then there is no end to them. */
+  default long scarceRoom() throws IOException {
+    return Long.MAX_VALUE;
+  }
+
   /** Removes what writes that were killed before a time have left in the prefix's folders. */
   default void deleteUnfinished(String prefix, long beforeMillis) throws IOException {}
 

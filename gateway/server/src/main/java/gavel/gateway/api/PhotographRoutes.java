@@ -109,7 +109,7 @@ final class PhotographRoutes {
     Size size = Size.of(call.request().id("size"));
     call.offLane(
         store.uploaders(),
-        () -> store.keep(id, size, call.request().body()),
+        () -> store.keep(call.request().caller().house(), id, size, call.request().body()),
         created -> call.reply(Responses.saved(created, out -> out.flag("stored", true))));
   }
 

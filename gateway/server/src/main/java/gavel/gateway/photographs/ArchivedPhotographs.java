@@ -66,6 +66,11 @@ public final class ArchivedPhotographs implements ObjectStore {
     store.delete(name);
   }
 
+  @Override
+  public long scarceRoom() throws IOException {
+    return Math.min(store.scarceRoom(), archived.scarceRoom());
+  }
+
   /** Gives each of the two what only the other has, and returns how many copies that took. */
   int reconcile() throws IOException {
     List<String> inStore = PhotographNames.in(store);
@@ -134,6 +139,11 @@ public final class ArchivedPhotographs implements ObjectStore {
     @Override
     public void delete(String name) throws IOException {
       archive.delete(FOLDER + name);
+    }
+
+    @Override
+    public long scarceRoom() throws IOException {
+      return archive.scarceRoom();
     }
   }
 }

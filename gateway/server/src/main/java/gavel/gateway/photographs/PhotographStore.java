@@ -43,6 +43,12 @@ public final class PhotographStore {
 
   private final Map<String, CompletableFuture<byte[]>> beingRead = new ConcurrentHashMap<>();
 
+  /**
+   * The bytes that each house has added through this process. Other gateways and restarts each give
+   * it a share too, but only of what is then left, so the store never fills.
+   */
+  private final Map<String, Long> kept = new ConcurrentHashMap<>();
+
   public PhotographStore(@Nullable ObjectStore objects, Workers readers, Workers uploaders) {
     this.objects = objects;
     this.readers = readers;
@@ -77,9 +83,22 @@ public final class PhotographStore {
   }
 
   /** Returns whether that copy is new. One that is there already stays as it is. */
-  public boolean keep(String id, Size size, byte[] jpeg) {
+  public boolean keep(String house, String id, Size size, byte[] jpeg) {
     var clean = UnsafeByteOperations.unsafeWrap(Jpeg.withoutMetadata(jpeg, size));
-    return call(() -> requireStore().create(name(id, size), clean));
+    String name = name(id, size);
+    ObjectStore store = requireStore();
+    boolean hasHadShare = kept.getOrDefault(house, 0L) + clean.size() > call(store::scarceRoom) / 2;
+    if (hasHadShare && !call(() -> store.has(name))) {
+      throw new Problem(
+          413,
+          "too_large",
+          "the store of photographs is filling, and this house has had its share; tell the operator");
+    }
+    boolean isNew = call(() -> store.create(name, clean));
+    if (isNew) {
+      kept.merge(house, (long) clean.size(), Long::sum);
+    }
+    return isNew;
   }
 
   public boolean hasEverySize(String id) {

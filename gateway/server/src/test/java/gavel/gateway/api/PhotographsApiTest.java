@@ -267,4 +267,21 @@ class PhotographsApiTest extends ApiFixture {
     gateway = gateway(false);
     match("1.jpg").refuses(409, "no_photograph_store", "--photographs");
   }
+
+  @Test
+  void aHouseMayAddHalfOfWhatIsLeftInAStoreThatIsFilling() throws IOException {
+    keep("0", "large", jpeg(8)).is(201);
+    store.scarceRoom = 32L * stored.values().iterator().next().size();
+    for (int n = 1; n < 10; n++) {
+      keep("" + n, "large", jpeg(8)).is(201);
+    }
+    keep("10", "large", jpeg(8)).is(201);
+    keep("11", "large", jpeg(8)).is(413, "code=too_large");
+    keep("0", "large", jpeg(8)).is(200);
+
+    String other = token("other", "kit", Role.ADMIN);
+    put("/v1/sales/others", other, "{'title':'T','currency':'GBP','kind':'live'}").is(201);
+    send("POST", "/v1/sales/others/photographs/" + hash("0") + "/large.jpg", other, jpeg(8))
+        .is(201);
+  }
 }

@@ -13,6 +13,14 @@ public final class MemoryStore implements ObjectStore {
   public boolean full;
   boolean down;
 
+  /** What was left when it was empty. */
+  public long scarceRoom = Long.MAX_VALUE;
+
+  @Override
+  public long scarceRoom() {
+    return scarceRoom - objects.values().stream().mapToLong(ByteString::size).sum();
+  }
+
   @Override
   public boolean create(String name, ByteString content) throws IOException {
     if (full || down) {

@@ -81,6 +81,16 @@ final class FolderStore implements ObjectStore {
   }
 
   @Override
+  public long scarceRoom() throws IOException {
+    return calls.make(
+        () -> {
+          requireRoot();
+          long free = root.toFile().getUsableSpace();
+          return free < root.toFile().getTotalSpace() / 2 ? free : Long.MAX_VALUE;
+        });
+  }
+
+  @Override
   public List<String> list(String prefix, String after, int most) throws IOException {
     return calls.makeLong(
         progress -> {
