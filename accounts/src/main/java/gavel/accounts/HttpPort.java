@@ -14,6 +14,7 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.ServerChannelRecvByteBufAllocator;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.SocketChannel;
@@ -33,6 +34,7 @@ import io.netty.util.concurrent.Future;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
@@ -58,6 +60,9 @@ public final class HttpPort implements AutoCloseable {
 
   /** For a whole request to arrive, and its answer to be taken. */
   private static final long TIMEOUT_SECONDS = 60;
+
+  /** How often a port that has stopped accepting looks again. */
+  private static final long DOOR_MILLIS = 10;
 
   /** {@code trust} keeps its connection from being closed to make room. */
   @SuppressWarnings("ArrayRecordComponent")
@@ -87,23 +92,30 @@ public final class HttpPort implements AutoCloseable {
       int maxConnections,
       Function<Request, FullHttpResponse> handler)
       throws IOException {
-    this(listen, tls, maxConnections, handler, System::nanoTime);
+    this(listen, tls, maxConnections, Duration.ZERO, handler, System::nanoTime);
   }
 
+  /** A new connection has {@code grace} in which to be trusted. */
   HttpPort(
       InetSocketAddress listen,
       @Nullable SslContext tls,
       int maxConnections,
+      Duration grace,
       Function<Request, FullHttpResponse> handler,
       LongSupplier nanos)
       throws IOException {
     this.handler = handler;
     unsent = new UnsentAnswers<>(nanos, HttpPort::cutOff);
-    connections = new Connections<>(maxConnections);
+    connections = new Connections<>(maxConnections, grace.toNanos(), nanos);
     ChannelFuture bound =
         new ServerBootstrap()
             .group(loops)
             .channel(NioServerSocketChannel.class)
+            // One at a time, since the next may have to wait.
+            .option(
+                ChannelOption.RECVBUF_ALLOCATOR,
+                new ServerChannelRecvByteBufAllocator().maxMessagesPerRead(1))
+            .handler(new Door())
             .childOption(ChannelOption.ALLOW_HALF_CLOSURE, true)
             .childHandler(
                 new ChannelInitializer<SocketChannel>() {
@@ -125,16 +137,36 @@ public final class HttpPort implements AutoCloseable {
     return (InetSocketAddress) listener.localAddress();
   }
 
+  /** Counts each connection as it is accepted. */
+  private final class Door extends ChannelInboundHandlerAdapter {
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object accepted) {
+      var channel = (SocketChannel) accepted;
+      InetAddress from = channel.remoteAddress().getAddress();
+      Channel surplus = connections.opened(channel, from);
+      // It can be closed only once it has a thread.
+      context.fireChannelRead(channel);
+      channel.closeFuture().addListener(_ -> connections.closed(channel, from));
+      if (surplus != null) {
+        surplus.close();
+      }
+      acceptOnceDue(context);
+    }
+
+    private void acceptOnceDue(ChannelHandlerContext context) {
+      boolean waits = connections.isTooSoon();
+      context.channel().config().setAutoRead(!waits);
+      if (waits) {
+        var _ =
+            context
+                .executor()
+                .schedule(() -> acceptOnceDue(context), DOOR_MILLIS, TimeUnit.MILLISECONDS);
+      }
+    }
+  }
+
   private void admit(SocketChannel channel, @Nullable SslContext tls) {
     InetAddress from = channel.remoteAddress().getAddress();
-    Channel surplus = connections.opened(channel, from);
-    channel.closeFuture().addListener(_ -> connections.closed(channel, from));
-    if (surplus != null) {
-      surplus.close();
-    }
-    if (channel.equals(surplus)) {
-      return;
-    }
     if (tls != null) {
       channel.pipeline().addLast(tls.newHandler(channel.alloc()));
     }

@@ -17,6 +17,7 @@ import java.net.URISyntaxException;
 import java.net.URLDecoder;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -55,6 +56,9 @@ public final class Receiver implements AutoCloseable {
 
   private record Question(String house, String sale, long after) {}
 
+  /** For a ledger's handshake and first request, from another region too. */
+  private static final Duration GRACE = Duration.ofMillis(500);
+
   private final HttpPort port;
   private final Staff staff;
   private final Bookkeeper bookkeeper;
@@ -80,7 +84,7 @@ public final class Receiver implements AutoCloseable {
       staff.expectLedger();
     }
     this.deliveries = new Deliveries(signatures, bookkeeper);
-    this.port = new HttpPort(listen, tls, maxConnections, this::handle);
+    this.port = new HttpPort(listen, tls, maxConnections, GRACE, this::handle, System::nanoTime);
   }
 
   public static Receiver start(

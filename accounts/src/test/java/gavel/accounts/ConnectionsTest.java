@@ -1,17 +1,18 @@
 package gavel.accounts;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.net.InetAddress;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 class ConnectionsTest {
   private static final InetAddress LEDGER = InetAddress.ofLiteral("192.0.2.1");
   private static final InetAddress STRANGER = InetAddress.ofLiteral("192.0.2.2");
 
-  private final Connections<String> connections = new Connections<>(3);
+  private static final long GRACE = 500;
+
+  private long now;
+  private final Connections<String> connections = new Connections<>(3, GRACE, () -> now);
 
   @Test
   void aFloodFromOneAddressClosesOnlyItsOwn() {
@@ -24,17 +25,29 @@ class ConnectionsTest {
     }
   }
 
-  /** An open bug. Behind a proxy, a ledger's address is also the strangers'. */
   @Test
-  @Tag("known-limit")
-  void aFloodThroughTheSameProxyStillClosesALedgersNewConnection() {
+  void aFloodThroughTheLedgersProxyWaitsUntilTheOldestHasHadItsTime() {
     connections.opened("still shaking hands", LEDGER);
     connections.opened("0", LEDGER);
+    assertThat(connections.isTooSoon()).isFalse();
     connections.opened("1", LEDGER);
-    String closed = connections.opened("2", LEDGER);
+    now = GRACE - 1;
+    assertThat(connections.isTooSoon()).isTrue();
 
-    assertThatThrownBy(() -> assertThat(closed).isNotEqualTo("still shaking hands"))
-        .isInstanceOf(AssertionError.class);
+    connections.trusted("still shaking hands", LEDGER);
+    assertThat(connections.isTooSoon()).isTrue();
+    now = GRACE;
+    assertThat(connections.isTooSoon()).isFalse();
+    assertThat(connections.opened("2", LEDGER)).isEqualTo("0");
+  }
+
+  @Test
+  void aFloodFromElsewhereKeepsNoLedgerWaiting() {
+    connections.opened("known", LEDGER);
+    connections.trusted("known", LEDGER);
+    connections.opened("0", STRANGER);
+    connections.opened("1", STRANGER);
+    assertThat(connections.isTooSoon()).isFalse();
   }
 
   @Test

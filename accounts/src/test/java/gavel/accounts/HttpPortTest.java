@@ -13,6 +13,9 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpVersion;
 import java.io.IOException;
 import java.net.Socket;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
@@ -37,7 +40,9 @@ class HttpPortTest {
   @Test
   @Timeout(120)
   void answersThatNobodyReadsLeaveRoomForSmallOnes() throws Exception {
-    try (var port = new HttpPort(Samples.ANY_PORT, null, 100, HttpPortTest::ofSize, () -> 0);
+    try (var port =
+            new HttpPort(
+                Samples.ANY_PORT, null, 100, Duration.ZERO, HttpPortTest::ofSize, () -> 0);
         var other = new Socket()) {
       try (var idle = new Socket()) {
         assertThat(status(port, idle, UnsentAnswers.MAX_BYTES)).isEqualTo("200");
@@ -55,7 +60,9 @@ class HttpPortTest {
   void anAnswerThatIsLongUnreadGivesWayOnlyWhenItsRoomIsNeeded() throws Exception {
     var now = new AtomicLong();
     int half = UnsentAnswers.MAX_BYTES / 2;
-    try (var port = new HttpPort(Samples.ANY_PORT, null, 100, HttpPortTest::ofSize, now::get);
+    try (var port =
+            new HttpPort(
+                Samples.ANY_PORT, null, 100, Duration.ZERO, HttpPortTest::ofSize, now::get);
         var oldest = new Socket();
         var next = new Socket()) {
       assertThat(status(port, oldest, half)).isEqualTo("200");
@@ -66,6 +73,31 @@ class HttpPortTest {
       assertThat(status(port, 100_000)).isEqualTo("200");
       assertThat(oldest.getInputStream().readNBytes(half).length).isLessThan(half);
       assertThat(next.getInputStream().readNBytes(half).length).isEqualTo(half);
+    }
+  }
+
+  @Test
+  @Timeout(120)
+  void aFloodFromItsOwnAddressCannotCloseAConnectionThatIsStillInItsGrace() throws Exception {
+    var now = new AtomicLong();
+    Duration grace = Duration.ofSeconds(1);
+    List<Socket> flood = new ArrayList<>();
+    try (var port = new HttpPort(Samples.ANY_PORT, null, 3, grace, HttpPortTest::ofSize, now::get);
+        var ledger = new Socket()) {
+      ledger.connect(port.address());
+      while (flood.size() < 20) {
+        flood.add(new Socket(port.address().getAddress(), port.address().getPort()));
+      }
+      assertThat(ask(flood.get(1), 0)).isEqualTo("200");
+      assertThat(ask(ledger, 0)).isEqualTo("200");
+
+      now.set(grace.toNanos());
+      assertThat(ask(flood.get(4), 0)).isEqualTo("200");
+      assertThat(ledger.getInputStream().readAllBytes()).as("closed at last").isNotEmpty();
+    } finally {
+      for (Socket socket : flood) {
+        socket.close();
+      }
     }
   }
 
@@ -114,6 +146,10 @@ class HttpPortTest {
   private static String status(HttpPort port, Socket socket, int size) throws IOException {
     socket.setReceiveBufferSize(4096);
     socket.connect(port.address());
+    return ask(socket, size);
+  }
+
+  private static String ask(Socket socket, int size) throws IOException {
     socket.getOutputStream().write(("GET /" + size + " HTTP/1.1\r\n\r\n").getBytes(UTF_8));
     return new String(socket.getInputStream().readNBytes(12), UTF_8).substring(9);
   }
