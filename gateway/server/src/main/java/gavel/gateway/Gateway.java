@@ -100,7 +100,8 @@ public final class Gateway implements AutoCloseable {
     memory = new ClientMemory(limits.clientBytes());
     var metrics = new Metrics(config, connections::get, this::capacity);
     var bodyRoom = new BodyRoom(limits.bufferedBodyBytes());
-    var bidRates = new BidRates(limits.bidsPerSecond(), timing::nanosForBidRates);
+    var bidRates =
+        new BidRates(limits.bidsPerSecond(), config.selfMade(), timing::nanosForBidRates);
     api = new Api(config, tokens, bidRates, memory);
     loops = timing.lanes(config.lanes());
     ClusterFinder.start(new NettyLoop(loops.next()), self, config.ledgers());

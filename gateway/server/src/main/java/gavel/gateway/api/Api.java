@@ -5,6 +5,7 @@ import gavel.gateway.admission.ClientMemory;
 import gavel.gateway.admission.Workers;
 import gavel.gateway.auth.Caller;
 import gavel.gateway.auth.KeyWait;
+import gavel.gateway.auth.KeyWaitRoom;
 import gavel.gateway.auth.Role;
 import gavel.gateway.auth.Tokens;
 import gavel.gateway.bids.BidEntry;
@@ -14,7 +15,6 @@ import gavel.gateway.json.RenderedAnswer;
 import gavel.gateway.photographs.PhotographStore;
 import gavel.gateway.signin.SignIns;
 import gavel.ports.Loop;
-import gavel.ports.SharedBytes;
 import gavel.routing.Intake;
 import gavel.routing.Router;
 import gavel.routing.Steering;
@@ -58,7 +58,7 @@ public final class Api implements AutoCloseable {
   private final SaveTurns saveTurns = new SaveTurns();
 
   /** For bids that wait for an identity provider's keys, which anyone can forge. */
-  private final SharedBytes keyWaitRoom = new SharedBytes(KEY_WAIT_BYTES);
+  private final KeyWaitRoom keyWaitRoom = new KeyWaitRoom(KEY_WAIT_BYTES);
 
   /** Only {@link Workers} use these, and they limit how many there are. */
   private final ExecutorService threads =

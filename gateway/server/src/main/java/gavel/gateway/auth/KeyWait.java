@@ -3,7 +3,6 @@ package gavel.gateway.auth;
 import gavel.gateway.json.Problem;
 import gavel.ports.Deadlines;
 import gavel.ports.Loop;
-import gavel.ports.SharedBytes;
 import gavel.protocol.auction.Actor;
 import gavel.routing.Intake;
 import gavel.routing.Router;
@@ -35,7 +34,7 @@ public final class KeyWait {
   private final Loop loop;
   private final Router router;
   private final Tokens tokens;
-  private final SharedBytes room;
+  private final KeyWaitRoom room;
 
   /** Those of the last pause. Each has one hold, however many bids it stands for. */
   private final Set<Refusal> refusals = new HashSet<>();
@@ -45,7 +44,7 @@ public final class KeyWait {
 
   private int unleasedHolds;
 
-  public KeyWait(Loop loop, Router router, Tokens tokens, SharedBytes room) {
+  public KeyWait(Loop loop, Router router, Tokens tokens, KeyWaitRoom room) {
     this.loop = loop;
     this.router = router;
     this.tokens = tokens;
@@ -69,14 +68,15 @@ public final class KeyWait {
    */
   public boolean outlast(
       String sale, String token, Object sender, int bytes, Runnable verify, Runnable place) {
-    if (!room.take(sender, bytes)) {
+    String house = houseNamedBy(token);
+    if (!room.take(house, sender, bytes)) {
       return false;
     }
     var wait = new Wait(sale, token);
     await(
         () -> wait.hold.isOver() || canJudge(verify),
         () -> {
-          room.giveBack(sender, bytes);
+          room.giveBack(house, sender, bytes);
           if (wait.hold.isOver()) {
             wait.hold.resumeAndKeep(place);
             wait.protectRetry();
@@ -85,6 +85,12 @@ public final class KeyWait {
           }
         });
     return true;
+  }
+
+  /** Or "", for Gavel's own tokens. */
+  private String houseNamedBy(String token) {
+    ProviderVerifier provider = tokens.providerNamedBy(token);
+    return provider == null ? "" : provider.house();
   }
 
   /**

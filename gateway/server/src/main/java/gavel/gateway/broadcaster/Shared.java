@@ -1,5 +1,7 @@
 package gavel.gateway.broadcaster;
 
+import static java.util.stream.Collectors.toUnmodifiableSet;
+
 import gavel.gateway.Metrics;
 import gavel.gateway.admission.BidRates;
 import gavel.gateway.admission.Capacity;
@@ -7,6 +9,8 @@ import gavel.gateway.admission.ClientMemory;
 import gavel.gateway.admission.Limits;
 import gavel.gateway.admission.Places;
 import gavel.gateway.api.Api;
+import gavel.gateway.auth.IdentityProvider;
+import gavel.gateway.auth.SelfMade;
 import gavel.gateway.auth.Tokens;
 import gavel.gateway.config.GatewayConfig;
 import io.netty.handler.ssl.SslContext;
@@ -40,7 +44,12 @@ final class Shared {
     places = new Places(limits.connections());
     metrics = new Metrics(config, sockets::get, capacity);
     pool = new PoolMetrics(metrics.registry);
-    api = new Api(config, tokens, new BidRates(limits.bidsPerSecond(), System::nanoTime), memory);
+    // It is not told whose providers let anyone sign up.
+    var selfMade =
+        new SelfMade(
+            config.providers().stream().map(IdentityProvider::house).collect(toUnmodifiableSet()));
+    var bidRates = new BidRates(limits.bidsPerSecond(), selfMade, System::nanoTime);
+    api = new Api(config, tokens, bidRates, memory);
   }
 
   /** Only for a port that has TLS. */

@@ -1,7 +1,10 @@
 package gavel.gateway.config;
 
+import static java.util.stream.Collectors.toUnmodifiableSet;
+
 import gavel.gateway.admission.Limits;
 import gavel.gateway.auth.IdentityProvider;
+import gavel.gateway.auth.SelfMade;
 import gavel.ports.Link;
 import gavel.ports.ObjectStore;
 import gavel.ports.OwnCluster;
@@ -57,6 +60,15 @@ public record GatewayConfig(
     if (lanes < 1) {
       throw new IllegalArgumentException("a gateway needs at least one lane");
     }
+  }
+
+  /** The bidders who can sign themselves up. */
+  public SelfMade selfMade() {
+    return new SelfMade(
+        signIns.stream()
+            .filter(it -> it.method() instanceof HouseSignIn.ByProvider)
+            .map(HouseSignIn::house)
+            .collect(toUnmodifiableSet()));
   }
 
   /** How it introduces itself to ledger nodes. */

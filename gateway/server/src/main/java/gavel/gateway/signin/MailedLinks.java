@@ -3,6 +3,7 @@ package gavel.gateway.signin;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import gavel.gateway.admission.TokenBucket;
+import gavel.gateway.auth.SelfMade;
 import gavel.gateway.config.HouseSignIn;
 import gavel.gateway.json.Problem;
 import gavel.mail.Handover;
@@ -18,9 +19,6 @@ public final class MailedLinks {
   public static final Duration LIFE = Duration.ofMinutes(30);
 
   private static final Logger log = LoggerFactory.getLogger(MailedLinks.class);
-
-  /** It has the reserved form, so no provider's subject can make such an id. */
-  private static final String ID_PREFIX = "https://mail.invalid|";
 
   private static final int ID_DIGITS = 32;
   private static final int REMEMBERED = 65_536;
@@ -72,7 +70,7 @@ public final class MailedLinks {
 
   /** The id of whoever can read the mail that is sent to exactly this address. */
   public String bidderAt(String address) {
-    return ID_PREFIX + Hashes.of("bidder", house, address).substring(0, ID_DIGITS);
+    return SelfMade.MAILED_ID_PREFIX + Hashes.of("bidder", house, address).substring(0, ID_DIGITS);
   }
 
   /** Counts a request against its sender's network, or throws a {@link Problem}. */

@@ -6,9 +6,14 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import gavel.gateway.auth.Caller;
 import gavel.gateway.auth.Lineage;
 import gavel.gateway.auth.Role;
+import gavel.gateway.auth.SelfMade;
 import gavel.gateway.json.Problem;
-import org.junit.jupiter.api.Tag;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class BidRatesTest {
   private static final long SECOND = 1_000_000_000;
@@ -16,7 +21,8 @@ class BidRatesTest {
       new Caller("north", "a", Role.BIDDER, null, 0, Lineage.UNDATED);
 
   private long now;
-  private final BidRates rates = new BidRates(Limits.DEFAULT.bidsPerSecond(), () -> now);
+  private final BidRates rates =
+      new BidRates(Limits.DEFAULT.bidsPerSecond(), new SelfMade(Set.of("open")), () -> now);
 
   @Test
   void aDealerMayLeaveAThousandBidsAtOnceAndThenTwoHundredASecond() {
@@ -27,16 +33,40 @@ class BidRatesTest {
     rates.admit(new Caller("south", "a", Role.BIDDER, null, 0, Lineage.UNDATED));
   }
 
-  /** An open limit where anyone may sign up: see journal/signing-up.md. */
+  @ParameterizedTest
+  @CsvSource({"north,https://mail.invalid|", "open,subject-"})
+  void selfMadeAccountsShareWhatTheySendBeyondAHumansPace(String house, String prefix) {
+    List<Caller> accounts =
+        IntStream.range(0, 200).mapToObj(n -> bidder(house, prefix + n)).toList();
+    assertThat(flood(accounts)).isEqualTo(200 * 31 + 10_001);
+    now = SECOND;
+    assertThat(flood(accounts)).isEqualTo(200 + 2_000);
+
+    assertThat(flood(List.of(bidder(house, prefix + "newcomer")))).isEqualTo(31);
+    assertThat(flood(List.of(bidder("south", "https://mail.invalid|0")))).isEqualTo(1001);
+    assertThat(flood(List.of(DEALER))).isEqualTo(1001);
+    assertThatThrownBy(() -> rates.admitFromStream(accounts.getFirst()))
+        .isInstanceOf(Problem.class);
+    rates.chargeRefused(accounts.getFirst(), 1);
+  }
+
   @Test
-  @Tag("known-limit")
-  void eachNewAccountStillBringsAWholeAllowance() {
-    int total = 0;
-    for (int account = 0; account < 200; account++) {
-      var caller = new Caller("north", "made-up " + account, Role.BIDDER, null, 0, Lineage.UNDATED);
-      total += admitted(() -> rates.admit(caller));
+  void aStormOfSelfMadeAccountsIsNeitherRefusedNorSlowed() {
+    for (int account = 0; account < 300_000; account++) {
+      Caller caller = bidder("open", "b" + account);
+      rates.admit(caller, 1_000);
+      for (int bid = 0; bid < 5; bid++) {
+        assertThat(rates.admitFromStream(caller)).isZero();
+      }
     }
-    assertThat(total).isEqualTo(200 * 1001);
+  }
+
+  private static Caller bidder(String house, String name) {
+    return new Caller(house, name, Role.BIDDER, null, 0, Lineage.UNDATED);
+  }
+
+  private int flood(List<Caller> accounts) {
+    return accounts.stream().mapToInt(it -> admitted(() -> rates.admit(it))).sum();
   }
 
   @Test

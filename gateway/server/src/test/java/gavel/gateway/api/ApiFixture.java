@@ -9,6 +9,7 @@ import gavel.gateway.admission.ClientMemory;
 import gavel.gateway.admission.Limits;
 import gavel.gateway.admission.Workers;
 import gavel.gateway.auth.KeyWait;
+import gavel.gateway.auth.KeyWaitRoom;
 import gavel.gateway.auth.Role;
 import gavel.gateway.auth.Tokens;
 import gavel.gateway.bids.BidEntry;
@@ -18,7 +19,6 @@ import gavel.gateway.config.HouseSignIn;
 import gavel.gateway.photographs.PhotographStore;
 import gavel.gateway.signin.SignIns;
 import gavel.ports.ObjectStore;
-import gavel.ports.SharedBytes;
 import gavel.routing.Router;
 import gavel.routing.Steering;
 import io.netty.buffer.Unpooled;
@@ -135,7 +135,7 @@ class ApiFixture {
             Balancer.NONE,
             photographs);
     var router = new Router(ledger, ledger, seeds);
-    var bidRates = new BidRates(config.limits().bidsPerSecond(), ledger::nanos);
+    var bidRates = new BidRates(config.limits().bidsPerSecond(), config.selfMade(), ledger::nanos);
     return new Api.Lane(
         config,
         tokens,
@@ -148,7 +148,7 @@ class ApiFixture {
         new CommonReads(ledger),
         new SignIns(signIns, _ -> outsideCallers(), ledger::nanos),
         new PhotographStore(photographs, outsideCallers(), outsideCallers()),
-        new KeyWait(ledger, router, tokens, new SharedBytes(Api.KEY_WAIT_BYTES)),
+        new KeyWait(ledger, router, tokens, new KeyWaitRoom(Api.KEY_WAIT_BYTES)),
         router,
         new Steering(ledger, router, "", "", 1),
         ledger);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jose.JWSAlgorithm;
 import com.nimbusds.jose.JWSHeader;
 import com.nimbusds.jose.crypto.ECDSASigner;
@@ -54,15 +55,21 @@ class KeyWaitApiTest extends ApiFixture {
   void trustASilentProvider() throws Exception {
     silent = new ServerSocket(0, 1, InetAddress.ofLiteral("127.0.0.1"));
     var provider = IdentityProvider.parse("h,i,a,http://127.0.0.1:" + silent.getLocalPort());
+    var others = IdentityProvider.parse("other,j,a,http://127.0.0.1:" + silent.getLocalPort());
     trusting =
-        new Tokens(SECRETS, List.of(provider), () -> Instant.ofEpochMilli(ledger.wallMillis()));
+        new Tokens(
+            SECRETS, List.of(provider, others), () -> Instant.ofEpochMilli(ledger.wallMillis()));
     gateway = gateway(false, trusting);
     key = new ECKeyGenerator(Curve.P_256).generate();
-    var claims = new JWTClaimsSet.Builder().issuer("i").audience("a").subject("a");
+    token = signedBy("i");
+  }
+
+  private String signedBy(String issuer) throws JOSEException {
+    var claims = new JWTClaimsSet.Builder().issuer(issuer).audience("a").subject("a");
     claims.claim("exp", ledger.wallMillis() / 1000 + 3600).claim("profile", "x".repeat(900));
     var jwt = new SignedJWT(new JWSHeader(JWSAlgorithm.ES256), claims.build());
     jwt.sign(new ECDSASigner(key));
-    token = jwt.serialize();
+    return jwt.serialize();
   }
 
   @AfterEach
@@ -170,12 +177,14 @@ class KeyWaitApiTest extends ApiFixture {
     sender = Object::new;
     String timely = path;
     path = "/v1/sales/crowded/lots/1/bids";
-    offer(crowd, Route.SMALL_BODY);
-    path = timely;
+    // They share a room with Gavel's own tokens, and not with a provider's.
+    token = trusting.issue("h", "crowd", Role.BIDDER, Duration.ofHours(1));
     String bidder = trusting.issue(house, "ada", Role.BIDDER, Duration.ofHours(1));
     String own = trusting.issue("h", "eve", Role.BIDDER, Duration.ofHours(1));
-    token = house.equals("forged") ? signedAs(own, bidder) : bidder;
     trusting.setClockDoubt(() -> 7_200_000);
+    offer(crowd, Route.SMALL_BODY);
+    path = timely;
+    token = house.equals("forged") ? signedAs(own, bidder) : bidder;
     answers.clear();
     offer(1, Route.SMALL_BODY);
     assertThat(answers).as("refused at once, for want of room").hasSize(crowd == 0 ? 0 : 1);
@@ -223,6 +232,20 @@ class KeyWaitApiTest extends ApiFixture {
     sender = Object::new;
     offer(10, 100);
     assertThat(answers).isEmpty();
+  }
+
+  @Test
+  void forgersWithManyAddressesLeaveRoomForAnotherHousesBids() throws JOSEException {
+    sender = Object::new;
+    offer(Api.KEY_WAIT_BYTES / Route.SMALL_BODY, Route.SMALL_BODY);
+    offer(200, 100);
+    answers.clear();
+    offer(1, 100);
+    assertThat(answers).hasSize(1);
+
+    token = signedBy("j");
+    offer(1_000, 100);
+    assertThat(answers).hasSize(1);
   }
 
   private void offer(int bids, int bodyBytes) {
