@@ -24,12 +24,21 @@ public final class SharedBytes {
 
   /** Returns false if the holder has had its share. */
   public synchronized boolean take(Object holder, long bytes) {
-    if (held.getOrDefault(holder, 0L) + bytes > multiple * (free - bytes)) {
-      return false;
+    boolean fits = hasRoom(holder, bytes);
+    if (fits) {
+      charge(holder, bytes);
     }
+    return fits;
+  }
+
+  public synchronized boolean hasRoom(Object holder, long bytes) {
+    return held.getOrDefault(holder, 0L) + bytes <= multiple * (free - bytes);
+  }
+
+  /** Counts what is held already, whatever the room. */
+  public synchronized void charge(Object holder, long bytes) {
     held.merge(holder, bytes, Long::sum);
     free -= bytes;
-    return true;
   }
 
   public synchronized void giveBack(Object holder, long bytes) {

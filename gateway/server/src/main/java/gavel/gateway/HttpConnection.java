@@ -214,7 +214,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter implements Inlet
             + errand.heldBytes()
             + early.heapBytes()
             + Math.min(body.capacity(), SMALL_BYTES);
-    if (removed || memory.weigh(current, bytes, place.isPersonal())) {
+    if (removed || memory.weigh(current, bytes, place.isPersonal() ? place : null)) {
       return;
     }
     if (answering || closing) {

@@ -1,6 +1,7 @@
 package gavel.gateway;
 
 import gavel.gateway.admission.ClientMemory;
+import gavel.gateway.admission.Places;
 import gavel.transport.HttpHeads;
 import io.netty.handler.codec.http.HttpRequest;
 import org.jspecify.annotations.Nullable;
@@ -41,7 +42,7 @@ final class RequestMemory {
   }
 
   /** Returns false if they have grown without room. */
-  boolean weigh(@Nullable HttpRequest current, int otherBytes, boolean signedIn) {
+  boolean weigh(@Nullable HttpRequest current, int otherBytes, Places.@Nullable Place signedIn) {
     long partHead = undecoded + Math.min((long) MOST_GROWTH * undecoded, MOST_LINES_BYTES);
     long head = current == null ? 0 : EarlyRequests.bytes(current);
     return buffers.resize(longestLine + partHead + head + otherBytes, signedIn);

@@ -1,7 +1,10 @@
 package gavel.gateway.admission;
 
 import gavel.gateway.json.Problem;
+import gavel.ports.SharedBytes;
+import gavel.routing.Share;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One budget, in estimated bytes, for what clients make a gateway hold: watches, lots' states,
@@ -9,6 +12,9 @@ import java.util.concurrent.atomic.AtomicLong;
  *
  * <p>As it fills, strangers who hold much are refused first, then all strangers, and then those
  * with a token who hold much. So no crowd of strangers can take the room of a bidder.
+ *
+ * <p>A token may cost nothing, so the last quarter, which strangers cannot have, is divided. Each
+ * house has one share for its staff and its bidders with receipts, and one for its other accounts.
  */
 public final class ClientMemory {
   /** A connection may hold this much uncounted, so that a bid never needs the budget. */
@@ -20,8 +26,11 @@ public final class ClientMemory {
   private final long eighth;
   private final AtomicLong used = new AtomicLong();
 
+  private final SharedBytes lastQuarter;
+
   public ClientMemory(long bytes) {
     eighth = bytes / 8;
+    lastQuarter = new SharedBytes(2 * eighth, 2);
   }
 
   public static Problem noRoom() {
@@ -44,6 +53,54 @@ public final class ClientMemory {
     return used.get() < eighth * (5 + (signedIn ? 2 : 0) + (holdsLittle ? 1 : 0));
   }
 
+  /** Whether a client with a token may, as far as the share goes that {@link #lend} would use. */
+  public boolean hasRoomIn(@Nullable Loan loan, Share share) {
+    return !isInLastQuarter() || lastQuarter.hasRoom(loan == null ? share : loan.share, 0);
+  }
+
+  private boolean isInLastQuarter() {
+    return used.get() >= 6 * eighth;
+  }
+
+  /**
+   * Counts against a share what has just been charged for it, if that is in the last quarter.
+   *
+   * @param loan the one that the same holder has already, if any
+   * @param share null for a stranger
+   * @param bytes negative for what has been given back
+   * @return the holder's loan from now on
+   */
+  public @Nullable Loan lend(@Nullable Loan loan, @Nullable Share share, long bytes) {
+    if (bytes < 0) {
+      return loan == null ? null : loan.repay(-bytes);
+    }
+    Share debtor = loan == null ? share : loan.share;
+    if (bytes == 0 || debtor == null || !isInLastQuarter()) {
+      return loan;
+    }
+    Loan grown = loan == null ? new Loan(debtor) : loan;
+    grown.bytes += bytes;
+    lastQuarter.charge(grown.share, bytes);
+    return grown;
+  }
+
+  /** What one connection, screen or feed holds of the last quarter. Used only on its lane. */
+  public final class Loan {
+    private final Share share;
+    private long bytes;
+
+    private Loan(Share share) {
+      this.share = share;
+    }
+
+    private @Nullable Loan repay(long most) {
+      long repaid = Math.min(bytes, most);
+      bytes -= repaid;
+      lastQuarter.giveBack(share, repaid);
+      return bytes == 0 ? null : this;
+    }
+  }
+
   /** Whether so much more could be charged, and nobody be refused for it. */
   public boolean canSpare(long bytes) {
     return used.get() + bytes < eighth * 5;
@@ -57,18 +114,29 @@ public final class ClientMemory {
   /** What one connection's input and output hold. Used only on its lane. */
   public final class Buffers {
     private long charged;
+    private @Nullable Loan loan;
 
-    /** Counts them at their present size. Returns false if they have grown without room. */
-    public boolean resize(long bytes, boolean signedIn) {
+    /**
+     * Counts them at their present size. Returns false if they have grown without room.
+     *
+     * @param signedIn its place, or null for a stranger
+     */
+    public boolean resize(long bytes, Places.@Nullable Place signedIn) {
       long more = Math.max(0, bytes - FREE_BYTES) - charged;
+      if (more == 0) {
+        return true;
+      }
       charged += more;
       charge(more);
-      return more <= 0 || hasRoom(signedIn, bytes <= MODEST_BYTES);
+      Share share = signedIn == null ? null : signedIn.share();
+      loan = lend(loan, share, more);
+      return more < 0
+          || (hasRoom(share != null, bytes <= MODEST_BYTES)
+              && (share == null || hasRoomIn(loan, share)));
     }
 
     public void release() {
-      charge(-charged);
-      charged = 0;
+      resize(0, null);
     }
   }
 }

@@ -3,6 +3,7 @@ package gavel.gateway.admission;
 import gavel.gateway.admission.Holders.Holder;
 import gavel.gateway.auth.Caller;
 import gavel.gateway.json.Problem;
+import gavel.routing.Share;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -147,6 +148,14 @@ public final class Places {
     public boolean isPersonal() {
       Holder now = holder;
       return now != null && now.client instanceof Client.Person;
+    }
+
+    /** Whose memory it takes. Unlike its turns, that is its holder's even behind a proxy. */
+    public Share share() {
+      Holder now = holder;
+      return now != null && now.client instanceof Client.Person person
+          ? new Share(person.house(), now.isEstablished)
+          : binding.share();
     }
 
     /** Whether it is a bidder's who has more than they may keep. */

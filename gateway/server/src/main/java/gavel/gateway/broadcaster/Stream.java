@@ -234,7 +234,8 @@ final class Stream
             || inFlight >= lane.limits.bidsInFlight()
             || (socket.isBlocked() && !hasRoomFor(0)));
     int output = socket.isBlocked() ? screen.backlogBytes() : 0;
-    if (!buffers.resize(socket.unreadBytes() + frames.heldBytes() + output, isSignedIn())) {
+    if (!buffers.resize(
+        socket.unreadBytes() + frames.heldBytes() + output, isSignedIn() ? place : null)) {
       refuseMemory();
     }
   }

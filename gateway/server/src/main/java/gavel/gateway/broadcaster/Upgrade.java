@@ -164,7 +164,7 @@ final class Upgrade implements Protocol {
 
   @Override
   public void heldBytesChanged() {
-    if (!held.resize(socket.unreadBytes(), false)) {
+    if (!held.resize(socket.unreadBytes(), null)) {
       socket.close();
     }
   }

@@ -2,12 +2,14 @@ package gavel.gateway.fanout;
 
 import com.google.protobuf.ByteString;
 import gavel.auction.state.Editions;
+import gavel.gateway.admission.ClientMemory;
 import gavel.gateway.json.LotJson;
 import gavel.gateway.json.Problem;
 import gavel.protocol.auction.LotView;
 import gavel.protocol.wire.Topic;
 import gavel.routing.Failure;
 import gavel.routing.Outcome;
+import gavel.routing.Share;
 import gavel.routing.Watcher;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +38,9 @@ public final class Feed implements Watcher {
 
   private static final int STATE_COPIES = 5;
 
+  /** Charged until a lot's state comes, or a crowd could be let in beyond the room for theirs. */
+  private static final int EXPECTED_VIEW_BYTES = 1_000;
+
   public final Topic topic;
   final Renderings renderings;
   final ClockRun clockRun = new ClockRun();
@@ -61,6 +66,7 @@ public final class Feed implements Watcher {
 
   private long states;
   private int chargedBytes;
+  private ClientMemory.@Nullable Loan loan;
   private long statesAtRest;
   private boolean stale;
   private boolean resting;
@@ -89,7 +95,7 @@ public final class Feed implements Watcher {
   /** Whether any client with a token has watched it. */
   boolean hadSignedInWatch;
 
-  Feed(Fanout lane, Topic topic) {
+  Feed(Fanout lane, Topic topic, @Nullable Share share) {
     this.lane = lane;
     this.topic = topic;
     followsLot = !followsSale() && !followsEditions();
@@ -98,7 +104,8 @@ public final class Feed implements Watcher {
     urgent = new Audience(lane);
     renderings = new Renderings(lane, this);
     askedAt = lane.loop.nanos() - NANOS_BETWEEN_CONFIRMATIONS;
-    charge(0);
+    charge(followsLot ? EXPECTED_VIEW_BYTES : 0);
+    loan = lane.memory.lend(null, share, chargedBytes);
   }
 
   /** Sizes are rounded, so that a storm of updates leaves the shared budget alone. */
@@ -106,6 +113,7 @@ public final class Feed implements Watcher {
     int state = viewBytes == 0 ? 0 : STATE_BYTES + STATE_COPIES * (viewBytes | 63);
     int bytes = FEED_BYTES + 2 * topic.getSerializedSize() + state;
     lane.memory.charge(bytes - chargedBytes);
+    loan = lane.memory.lend(loan, null, bytes - chargedBytes);
     chargedBytes = bytes;
   }
 
@@ -116,6 +124,7 @@ public final class Feed implements Watcher {
     onlookers.end();
     unconfirmed.end();
     lane.memory.charge(-chargedBytes);
+    loan = lane.memory.lend(loan, null, -chargedBytes);
   }
 
   /**

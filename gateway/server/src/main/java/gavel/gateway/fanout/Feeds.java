@@ -1,6 +1,7 @@
 package gavel.gateway.fanout;
 
 import gavel.protocol.wire.Topic;
+import gavel.routing.Share;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -17,7 +18,7 @@ final class Feeds {
    * The heap that a watch takes, with its places in its screen and its feed. A plain one may come
    * to.
    */
-  private static final int WATCH_BYTES = 160;
+  static final int WATCH_BYTES = 160;
 
   private final Fanout lane;
   private final Map<String, Map<String, Feed>> bySale = new HashMap<>();
@@ -43,10 +44,11 @@ final class Feeds {
     return bySale.values().stream().flatMap(lots -> lots.values().stream()).toList();
   }
 
-  Feed acquire(Topic topic) {
+  /** A new feed counts against the share of its first watcher, unless that is a stranger. */
+  Feed acquire(Topic topic, @Nullable Share share) {
     Feed feed = find(topic.getSale(), topic.getLot());
     if (feed == null) {
-      feed = new Feed(lane, topic);
+      feed = new Feed(lane, topic, share);
       bySale.computeIfAbsent(topic.getSale(), _ -> new HashMap<>(2)).put(topic.getLot(), feed);
       lane.metrics.feeds.inc();
       lane.upstream.watch(topic, feed);

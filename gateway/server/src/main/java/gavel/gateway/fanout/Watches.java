@@ -1,9 +1,11 @@
 package gavel.gateway.fanout;
 
+import gavel.gateway.admission.ClientMemory;
 import gavel.gateway.json.Problem;
 import gavel.gateway.json.ShownLot;
 import gavel.protocol.auction.LotView;
 import gavel.protocol.wire.Topic;
+import gavel.routing.Share;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -31,7 +33,10 @@ public final class Watches {
   /** With the plain ones. */
   private int visible;
 
-  private boolean signedIn;
+  /** Null for a stranger. */
+  private @Nullable Share share;
+
+  private ClientMemory.@Nullable Loan loan;
   private boolean startsPlain = true;
 
   /** The sales that it watches, if they have been worked out since the last change. */
@@ -79,12 +84,13 @@ public final class Watches {
   /**
    * A client with a token has more room, here and at the owner.
    *
+   * @param share whose room it takes, or null for a stranger
    * @param bidder for whom a state that names them as its leader is never plain
    */
-  public void setSignedIn(boolean signedIn, @Nullable String bidder) {
-    this.signedIn = signedIn;
+  public void setSignedIn(@Nullable Share share, @Nullable String bidder) {
+    this.share = share;
     screen.plain.setBidder(bidder);
-    feeds().forEach(feed -> feed.hadSignedInWatch |= signedIn);
+    feeds().forEach(feed -> feed.hadSignedInWatch |= share != null);
   }
 
   /** From now on each new watch is told its first state as a {@link Watch}. */
@@ -210,8 +216,7 @@ public final class Watches {
     }
     if (watch == null && feed != null && startsPlain && canBePlain(feed)) {
       countVisible();
-      screen.plain.start(lane.feeds.acquire(feed), heldVersion);
-      feed.hadSignedInWatch |= signedIn;
+      screen.plain.start(acquired(lane.feeds.acquire(feed)), heldVersion);
       sales = null;
     } else {
       reveal(watch, feed == null ? Topics.of(sale, lot) : feed.topic, heldVersion).held =
@@ -242,7 +247,7 @@ public final class Watches {
       screen.saleFloors.remove(watch);
     }
     watch.onEnded();
-    lane.feeds.release(watch.feed);
+    release(watch.feed);
     trim();
   }
 
@@ -300,7 +305,7 @@ public final class Watches {
     screen.plain.remove(screen.plain.slotOf(feed));
     countHidden();
     sales = null;
-    lane.feeds.release(feed);
+    release(feed);
   }
 
   private List<Feed> feeds() {
@@ -369,12 +374,23 @@ public final class Watches {
   }
 
   private boolean hasRoom() {
-    return lane.memory.hasRoom(signedIn, size() < FEW);
+    return lane.memory.hasRoom(share != null, size() < FEW)
+        && (share == null || lane.memory.hasRoomIn(loan, share));
+  }
+
+  private Feed acquired(Feed feed) {
+    feed.hadSignedInWatch |= share != null;
+    loan = lane.memory.lend(loan, share, Feeds.WATCH_BYTES);
+    return feed;
+  }
+
+  private void release(Feed feed) {
+    loan = lane.memory.lend(loan, share, -Feeds.WATCH_BYTES);
+    lane.feeds.release(feed);
   }
 
   private Watch start(Topic topic) {
-    Watch watch = newWatch.apply(screen, lane.feeds.acquire(topic));
-    watch.feed.hadSignedInWatch |= signedIn;
+    Watch watch = newWatch.apply(screen, acquired(lane.feeds.acquire(topic, share)));
     byTopic.put(watch.feed.topic, watch);
     sales = null;
     if (watch.feed.followsSale()) {

@@ -101,7 +101,7 @@ final class SignIn {
     } else {
       bidder = null;
     }
-    standings.signIn(bidder == null ? null : bidder.id(), next);
+    standings.signIn(bidder == null ? null : bidder.id(), next, connection.place().binding.share());
     if (before != null) {
       lane.bidders.signOut(before, standings.screen);
     }

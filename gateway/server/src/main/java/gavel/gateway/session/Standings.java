@@ -13,6 +13,7 @@ import gavel.protocol.auction.DroppedBid;
 import gavel.protocol.auction.LotStatus;
 import gavel.protocol.auction.LotView;
 import gavel.protocol.wire.Topic;
+import gavel.routing.Share;
 import java.util.HashSet;
 import java.util.Locale;
 import java.util.Set;
@@ -38,7 +39,7 @@ final class Standings {
   }
 
   /** Sets whose notices the screen gets, and under what token. */
-  void signIn(Bidders.@Nullable Id id, @Nullable CheckedToken next) {
+  void signIn(Bidders.@Nullable Id id, @Nullable CheckedToken next, Share share) {
     boolean same = id != null && id.equals(bidder);
     bidder = id;
     token = next;
@@ -47,7 +48,7 @@ final class Standings {
     if (joined != null) {
       announce(joined);
     }
-    screen.watches.setSignedIn(next != null, id == null ? null : id.name());
+    screen.watches.setSignedIn(next == null ? null : share, id == null ? null : id.name());
     screen.watches.forEach(watch -> signIn((BidderWatch) watch, same));
   }
 

@@ -328,7 +328,7 @@ final class Socket extends SimpleChannelInboundHandler<WebSocketFrame>
     int input =
         inlet.heldBytes() + decoder.heldBytes() + (fragments == null ? 0 : fragments.size());
     int output = sendQueue.isBlocked() ? screen.backlogBytes() : 0;
-    if (!buffers.resize(input + output, isSignedIn())) {
+    if (!buffers.resize(input + output, isSignedIn() ? place : null)) {
       refuseMemory();
     }
   }

@@ -201,4 +201,22 @@ class PlacesTest {
     assertThat(oldest.isHeld()).isFalse();
     assertThat(connect(CROWD, 1)).isZero();
   }
+
+  @Test
+  void oneHousesAccountsLeaveOthersRoomForTheirBuffers() {
+    var memory = new ClientMemory(8 << 20);
+    var room = new Places(1_000);
+    memory.charge(6 << 20);
+    List<ClientMemory.Buffers> flood = new ArrayList<>();
+    Places.Place place;
+    do {
+      place = room.enter(new Client.Person("h", "made-up " + flood.size(), false), () -> {});
+      flood.add(memory.new Buffers());
+    } while (flood.getLast().resize(40 << 10, place));
+
+    Places.Place others = room.enter(new Client.Person("other", "ann", false), () -> {});
+    assertThat(memory.new Buffers().resize(40 << 10, others)).isTrue();
+    flood.forEach(ClientMemory.Buffers::release);
+    assertThat(memory.new Buffers().resize(40 << 10, place)).isTrue();
+  }
 }

@@ -9,6 +9,7 @@ import gavel.gateway.admission.ClientMemory;
 import gavel.gateway.admission.Limits;
 import gavel.gateway.admission.Pressure;
 import gavel.gateway.json.Fields;
+import gavel.gateway.json.Problem;
 import gavel.gateway.metrics.FanoutMetrics;
 import gavel.ports.Link;
 import gavel.ports.Loop;
@@ -16,6 +17,7 @@ import gavel.protocol.auction.LotView;
 import gavel.protocol.wire.Topic;
 import gavel.routing.Outcome;
 import gavel.routing.Router;
+import gavel.routing.Share;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
@@ -24,8 +26,9 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Screens on a lane whose time stands still, and whose sweep runs only when a test says. */
 class ScreenTest implements Pressure {
@@ -104,43 +107,59 @@ class ScreenTest implements Pressure {
     return new Screen(lane, sockets.new Socket(_ -> onWrite.run()), Watch::new);
   }
 
-  /** An open bug. Watches are let in before their lots' states are charged. */
   @Test
-  @Tag("known-limit")
-  void strangersWhoAllJoinAtOnceStillTakeABiddersRoom() {
-    lane.memory.charge(480 << 20);
+  void strangersWhoAllJoinAtOnceLeaveABiddersRoom() {
     List<Feed> feeds = new ArrayList<>();
-    while (lane.memory.hasRoom(false, false)) {
-      feeds.add(lane.feeds.acquire(Topics.of("s", "" + feeds.size())));
+    lane.memory.charge(480 << 20);
+    while (lane.memory.hasRoom(false, true)) {
+      feeds.add(lane.feeds.acquire(Topics.of("s", "" + feeds.size()), null));
     }
     ByteString state = LotView.newBuilder().setTitle("t".repeat(800)).build().toByteString();
     feeds.forEach(feed -> feed.updated(state));
 
-    assertThatThrownBy(() -> assertThat(lane.memory.hasRoom(true, true)).isTrue())
-        .isInstanceOf(AssertionError.class);
+    assertThat(lane.memory.hasRoom(true, false)).isTrue();
   }
 
-  /** An open limit where anyone may sign up: see journal/signing-up.md. */
-  @Test
-  @Tag("known-limit")
-  void manyAccountsStillTakeTheRoomThatIsKeptForAnyToken() {
-    lane.memory.charge((1 << 30) - (1 << 20));
-    for (int account = 0; lane.memory.hasRoom(true, true); account++) {
-      Screen screen = screen();
-      screen.watches.setSignedIn(true, "made-up " + account);
-      screen.watches.watch(Topics.of("s", "1"), 0);
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void oneHousesAccountsLeaveRoomForItsBiddersWithReceiptsAndForOtherHouses(boolean ownLots) {
+    lane.memory.charge(768 << 20);
+    List<Screen> flood = new ArrayList<>();
+    for (int round = 0; round < 2; round++) {
+      int first = flood.size();
+      assertThatThrownBy(
+              () -> {
+                while (true) {
+                  flood.add(watching(new Share("h", false), ownLots ? "of " + flood.size() : ""));
+                }
+              })
+          .hasMessageContaining("no room");
+      assertThat(lane.memory.used() >> 20).isBetween(930L, 945L);
+
+      flood.add(watching(new Share("h", true), "a"));
+      flood.add(watching(new Share("other", false), "b"));
+      flood.subList(first, flood.size()).forEach(Screen::end);
+      lane.feeds.dropAllUnused();
     }
-    Screen honest = screen();
-    honest.watches.setSignedIn(true, "ann");
-    assertThatThrownBy(() -> honest.watches.watch(Topics.of("another house's", "1"), 0))
-        .hasMessageContaining("no room");
+  }
+
+  private Screen watching(Share share, String lots) {
+    Screen screen = screen();
+    screen.watches.setSignedIn(share, "b");
+    try {
+      IntStream.range(0, 16).forEach(n -> screen.watches.watch(Topics.of("s", n + lots), 0));
+    } catch (Problem noRoom) {
+      screen.end();
+      throw noRoom;
+    }
+    return screen;
   }
 
   @Test
   void aLaneHasRoomForAsManyPagesAsAGatewayHasConnections() {
     List<Topic> page = IntStream.range(0, 50).mapToObj(n -> Topics.of("s", "" + n)).toList();
     for (int n = 0; n < 65_536; n++) {
-      page.forEach(lane.feeds::acquire);
+      page.forEach(topic -> lane.feeds.acquire(topic, null));
     }
     assertThat(lane.memory.hasRoom(false, false)).isTrue();
   }
@@ -200,7 +219,7 @@ class ScreenTest implements Pressure {
     Join.of(Fields.parse(join.getBytes(UTF_8)), 2).applyTo(screen);
     screen.write();
 
-    lane.feeds.acquire(Topics.of("s", "2")).answered(new Outcome.Done<>(ByteString.EMPTY));
+    lane.feeds.acquire(Topics.of("s", "2"), null).answered(new Outcome.Done<>(ByteString.EMPTY));
 
     assertThat(screen.queuedSoon).isTrue();
   }
@@ -288,7 +307,7 @@ class ScreenTest implements Pressure {
   void norThoseThatBeganAsPlainOnes() {
     List<String> lots = List.of("1", "2");
     for (String lot : lots) {
-      lane.feeds.acquire(Topics.of("s", lot)).answered(new Outcome.Done<>(ByteString.EMPTY));
+      lane.feeds.acquire(Topics.of("s", lot), null).answered(new Outcome.Done<>(ByteString.EMPTY));
     }
     Screen screen = screen();
     screen.join("s");
