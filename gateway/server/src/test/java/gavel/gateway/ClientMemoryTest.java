@@ -24,7 +24,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** What clients make a gateway hold comes out of one budget, and strangers give way. */
 class ClientMemoryTest extends GatewayFixture {
-  private static final int BUDGET = 1_400_000;
+  private static final int BUDGET = 400_000;
 
   @BeforeEach
   void shrink() throws IOException {
@@ -49,7 +49,7 @@ class ClientMemoryTest extends GatewayFixture {
 
   /** Returns how many of the lots had room. */
   private int joinAll(BlockingStream stream, int from, int to) throws IOException {
-    IntStream.range(from, to).forEach(n -> owner.set(lot("" + n, 1).setTitle("x".repeat(950))));
+    IntStream.range(from, to).forEach(n -> owner.set(lot("" + n, 1)));
     stream.send(join("s", from, to));
     int shown = 0;
     for (int n = from; n < to; n++) {
@@ -80,7 +80,7 @@ class ClientMemoryTest extends GatewayFixture {
 
   @Test
   void aStrangerWhoseLotsTurnOutLargeIsSentAway() throws Exception {
-    IntStream.range(100, 140).forEach(n -> owner.set(lot("" + n, 1).setTitle("x".repeat(14_000))));
+    IntStream.range(100, 140).forEach(n -> owner.set(lot("" + n, 1).setTitle("x".repeat(4_000))));
     BlockingStream stranger = stream();
     stranger.send(join("s", 100, 140).replace("lots", "follow"));
     awaitUsed(used -> used > BUDGET);
@@ -93,7 +93,7 @@ class ClientMemoryTest extends GatewayFixture {
     budget(1, BUDGET);
     BlockingStream onlooker = stream();
     joinAll(onlooker, 2, 3);
-    IntStream.range(100, 200).forEach(n -> owner.set(lot("" + n, 1).setTitle("x".repeat(14_000))));
+    IntStream.range(100, 200).forEach(n -> owner.set(lot("" + n, 1).setTitle("x".repeat(4_000))));
     owner.hold();
     for (int from = 100; from < 200; from += 5) {
       BlockingStream stranger = stream();

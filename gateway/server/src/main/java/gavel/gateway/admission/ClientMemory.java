@@ -48,14 +48,21 @@ public final class ClientMemory {
     return used.get();
   }
 
-  /** Whether such a client may come to hold more. */
-  public boolean hasRoom(boolean signedIn, boolean holdsLittle) {
-    return used.get() < eighth * (5 + (signedIn ? 2 : 0) + (holdsLittle ? 1 : 0));
-  }
-
-  /** Whether a client with a token may, as far as the share goes that {@link #lend} would use. */
-  public boolean hasRoomIn(@Nullable Loan loan, Share share) {
-    return !isInLastQuarter() || lastQuarter.hasRoom(loan == null ? share : loan.share, 0);
+  /**
+   * Whether a client may come to hold more. One with a token that holds little depends only on its
+   * share, since strangers' lots can overdraw the budget until those strangers are sent away.
+   *
+   * @param loan the one that it has already, if any
+   * @param share null for a stranger
+   */
+  public boolean hasRoom(@Nullable Loan loan, @Nullable Share share, boolean holdsLittle) {
+    long now = used.get();
+    if (share == null) {
+      return now < eighth * (holdsLittle ? 6 : 5);
+    }
+    return !isInLastQuarter()
+        || ((holdsLittle || now < 7 * eighth)
+            && lastQuarter.hasRoom(loan == null ? share : loan.share, 1));
   }
 
   private boolean isInLastQuarter() {
@@ -130,9 +137,7 @@ public final class ClientMemory {
       charge(more);
       Share share = signedIn == null ? null : signedIn.share();
       loan = lend(loan, share, more);
-      return more < 0
-          || (hasRoom(share != null, bytes <= MODEST_BYTES)
-              && (share == null || hasRoomIn(loan, share)));
+      return more < 0 || hasRoom(loan, share, bytes <= MODEST_BYTES);
     }
 
     public void release() {

@@ -38,9 +38,6 @@ public final class Feed implements Watcher {
 
   private static final int STATE_COPIES = 5;
 
-  /** Charged until a lot's state comes, or a crowd could be let in beyond the room for theirs. */
-  private static final int EXPECTED_VIEW_BYTES = 1_000;
-
   public final Topic topic;
   final Renderings renderings;
   final ClockRun clockRun = new ClockRun();
@@ -104,7 +101,7 @@ public final class Feed implements Watcher {
     urgent = new Audience(lane);
     renderings = new Renderings(lane, this);
     askedAt = lane.loop.nanos() - NANOS_BETWEEN_CONFIRMATIONS;
-    charge(followsLot ? EXPECTED_VIEW_BYTES : 0);
+    charge(0);
     loan = lane.memory.lend(null, share, chargedBytes);
   }
 

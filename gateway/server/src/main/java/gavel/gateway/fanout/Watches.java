@@ -374,8 +374,7 @@ public final class Watches {
   }
 
   private boolean hasRoom() {
-    return lane.memory.hasRoom(share != null, size() < FEW)
-        && (share == null || lane.memory.hasRoomIn(loan, share));
+    return lane.memory.hasRoom(loan, share, size() < FEW);
   }
 
   private Feed acquired(Feed feed) {

@@ -71,11 +71,11 @@ class CallMemoryTest extends ApiFixture {
   @Test
   void aFloodCannotHaveWhatASecondLargeFileHolds() {
     List.of("a", "b").forEach(name -> enter(name, LARGE));
-    assertThat(clientMemory.hasRoom(false, false)).isTrue();
+    assertThat(clientMemory.hasRoom(null, null, false)).isTrue();
     clientMemory.charge(CLIENT_BYTES / 2);
-    assertThat(clientMemory.hasRoom(false, true)).isFalse();
+    assertThat(clientMemory.hasRoom(null, null, true)).isFalse();
     call("a").release();
-    assertThat(clientMemory.hasRoom(false, false)).isTrue();
+    assertThat(clientMemory.hasRoom(null, null, false)).isTrue();
   }
 
   @Test

@@ -111,13 +111,14 @@ class ScreenTest implements Pressure {
   void strangersWhoAllJoinAtOnceLeaveABiddersRoom() {
     List<Feed> feeds = new ArrayList<>();
     lane.memory.charge(480 << 20);
-    while (lane.memory.hasRoom(false, true)) {
+    while (lane.memory.hasRoom(null, null, false)) {
       feeds.add(lane.feeds.acquire(Topics.of("s", "" + feeds.size()), null));
     }
     ByteString state = LotView.newBuilder().setTitle("t".repeat(800)).build().toByteString();
     feeds.forEach(feed -> feed.updated(state));
 
-    assertThat(lane.memory.hasRoom(true, false)).isTrue();
+    assertThat(lane.memory.used()).isGreaterThan(1 << 30);
+    assertThat(watching(new Share("h", false), "").watches.size()).isEqualTo(16);
   }
 
   @ParameterizedTest
@@ -161,7 +162,7 @@ class ScreenTest implements Pressure {
     for (int n = 0; n < 65_536; n++) {
       page.forEach(topic -> lane.feeds.acquire(topic, null));
     }
-    assertThat(lane.memory.hasRoom(false, false)).isTrue();
+    assertThat(lane.memory.hasRoom(null, null, false)).isTrue();
   }
 
   @Test
