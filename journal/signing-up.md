@@ -74,4 +74,4 @@ A token is judged alike in every house, so turning sign-up on for one weakens th
 | Staff's rooms for bodies and long answers, and holds for staff's commands | Unchanged, since they need a staff role | Reading |
 | Bids that wait for a provider's keys | Unchanged, since they never trusted a token | Reading |
 
-Places, a lane's time, its waiting calls and whose closes wait are [now shared by house](backlogs-by-house.md), and a receipt sets a bidder apart within one. The rest remain. The first idea was to count a self-made account against its network until a house has approved it. But a gateway does not know who is approved, and a saleroom shares one network.
+Places, a lane's time, its waiting calls and whose closes wait are [now shared by house](backlogs-by-house.md), and a receipt sets a bidder apart within one. Rates and a gateway's memory [followed](free-accounts.md). The first idea was to count a self-made account against its network until a house has approved it. But a gateway does not know who is approved, and a saleroom shares one network.

@@ -13,3 +13,12 @@
 **What is left.** Forgers who share the bidder's address, or have many addresses, can still keep her out of the room. Her retry [is now in time](forger-lost-a-neighbours-bid.md), which we first thought impossible.
 
 **Test.** `KeyWaitApiTest.forgersLeaveRoomForABidFromAnotherAddress`.
+
+## Across houses
+
+Forgers with many addresses filled the one room of all houses. Each provider's house now has a room of the old size, within a total that is a quarter larger (`KeyWaitRoom`). Gavel's own tokens have one more.
+One level of shares by house was weighed first. It would have let two addresses fill a house's part, where it now takes more than three.
+
+**Cost.** Up to 40 MiB more. Forgers can still name a house's provider, and nothing tells their tokens from a true one until the keys come. Her retry is in time, as above.
+
+**Test.** `KeyWaitApiTest.forgersWithManyAddressesLeaveRoomForAnotherHousesBids`.

@@ -45,6 +45,21 @@ A pause loses no lot and no time, so no promise needs an exception. Known keys g
 ## While a node was down
 
 At first a node that was down had no say, so a house could fill the smaller disk of the two that were left, and stop the shard. Counting it as full at once would have paused sales at every restart.
-A voter that has been silent for 30 s now counts as having no room. A house can still fill one small disk while both others are up and have room. That ledger stops, and the shard goes on.
+A voter that has been silent for 30 s now counts as having no room.
 
 **Test.** `DiskSharesTest.aNodeThatStaysDownHasNoRoomButOneThatRestartsPausesNoSale`.
+
+## One small disk
+
+With all three up, a house could still fill the smallest disk. That ledger stopped, and every house lost a replica.
+Pausing on any one node's word had been rejected above, since something else may have filled its disk. But a node can tell the two apart, because it counts what each house has stored.
+
+**Fix.** A node that is nine tenths full also names a house whose records are a fifth of the whole disk. That one word pauses the house's sales. It names none if the house is alone there, since a pause would then protect nobody, and the quorum can carry the sale.
+
+**Cost.** Such a house stops a little before its small disk would have. Six or more houses that fill a disk together are still not named.
+
+**Tests.** Three in `DiskSharesTest`, from `aHouseThatItselfFillsOneSmallDiskIsPausedBeforeThatLedgerStops`.
+
+## By new sales
+
+The promises trusted admins not to fill a disk with new sales. That was stale: a sale's record counts in its shard's share, and its place in the directory's. `DirectorySharesTest.newSalesAloneUseUpAHousesShare` now shows the second, and fails if sales are left out of the count.

@@ -16,3 +16,14 @@ refuses the ledger at the door instead, and a random choice harms it at rates th
 **Cost.** A body over 16 KB gets a 413 with no problem document.
 
 **Tests.** `ConnectionsTest`, and `ReceiverTest.strangersAtTheLimitOfConnectionsGiveWayToALedger`.
+
+## Behind a proxy
+
+No choice of victim helps, but the flood need not be accepted so fast. At the limit, the port now stops accepting until the connection that would be closed is 0.5 s old. New ones wait in the kernel's queue, in order, and each that is let in has time to sign a request.
+It does so only for an address from which a ledger has signed, or for any until one has. So a flood from elsewhere keeps no ledger waiting, and a ledger's monitor port never waits.
+
+The alternatives were to read a PROXY header, or to give the ledgers a port of their own. Both need an option, and would have left the default as it was.
+
+**Cost.** In a flood through the proxy, the receiver accepts about 2,000 connections a second, and a ledger's new one waits its turn. If the flood overflows the kernel's queue, the proxy must dial again.
+
+**Tests.** `ConnectionsTest`, and `HttpPortTest.aFloodFromItsOwnAddressCannotCloseAConnectionThatIsStillInItsGrace`.

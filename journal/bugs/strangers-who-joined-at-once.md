@@ -14,3 +14,11 @@ for what other lanes' streams hold. Streams with a token still go one at a time,
 **Cost.** An overdrawn gateway sheds onlookers faster. A bidder can still be refused within one tick, but only if an eighth of the budget, 128 MiB by default, comes from the owners in those 50 ms.
 
 **Test.** `ClientMemoryTest.strangersWhoAllJoinAtOnceAreSentAwayTogetherAndABidderHasRoom`. It replaces one that had feeds but no streams to close.
+
+## The last tick
+
+Once [the last quarter had shares](../free-accounts.md), a client with a token and few watches no longer needed to look at the whole budget. It is now judged by its share alone, so strangers' overdraft cannot refuse it. A page of more than 16 lots still gets only 16 in that tick.
+
+I first built the estimate again, without having read the failed attempt above, and scaled three tests to fit it. It charged 7 KB for a lot that needs 2.5. It was taken out, and those tests are as they were.
+
+**Test.** `ScreenTest.strangersWhoAllJoinAtOnceLeaveABiddersRoom`.
