@@ -31,6 +31,8 @@ import picocli.CommandLine.Spec;
     description = "Founds a cluster on empty ledger nodes that are running, and prints its id.")
 public final class InitCommand implements Callable<Integer> {
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
+  private static final Ask INSPECT =
+      Ask.newBuilder().setInspect(Inspect.getDefaultInstance()).build();
 
   @Spec CommandSpec spec;
 
@@ -107,16 +109,21 @@ public final class InitCommand implements Callable<Integer> {
     if (!last.claims().isEmpty()) {
       throw new CommandFailure(notDone + ", since a cluster already exists: " + last.claims());
     }
-    Ask inspect = Ask.newBuilder().setInspect(Inspect.getDefaultInstance()).build();
     List<String> silent = new ArrayList<>(last.silent());
     Map<NodeRecord, NodeStatus> nodes = new LinkedHashMap<>();
     for (String address : silent.isEmpty() ? addresses : List.<String>of()) {
-      Answer answer = ledgers.ask(address, inspect).join();
-      if (answer.hasInspection()) {
-        NodeStatus status = answer.getInspection().getStatus();
-        nodes.put(status.getNode(), status);
-      } else {
+      Poll.Condition answers =
+          () -> {
+            Answer answer = ledgers.ask(address, INSPECT).join();
+            if (answer.hasInspection()) {
+              NodeStatus status = answer.getInspection().getStatus();
+              nodes.put(status.getNode(), status);
+            }
+            return answer.hasInspection();
+          };
+      if (!Poll.until(TIMEOUT, answers)) {
         silent.add(address);
+        break;
       }
     }
     if (!silent.isEmpty()) {
@@ -144,9 +151,8 @@ public final class InitCommand implements Callable<Integer> {
   }
 
   private String reasons(Ledgers ledgers) {
-    Ask inspect = Ask.newBuilder().setInspect(Inspect.getDefaultInstance()).build();
     return addresses.stream()
-        .map(address -> ledgers.ask(address, inspect).join().getInspection().getStatus())
+        .map(address -> ledgers.ask(address, INSPECT).join().getInspection().getStatus())
         .filter(status -> !status.getWaiting().isEmpty())
         .map(status -> ". " + status.getNode().getName() + " says: " + status.getWaiting())
         .collect(Collectors.joining());

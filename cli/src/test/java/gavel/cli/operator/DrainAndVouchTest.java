@@ -150,6 +150,19 @@ class DrainAndVouchTest {
     assertThat(status).isOne();
   }
 
+  @Test
+  void anInitAsksAgainWhenItsLastQuestionIsLost() throws Exception {
+    var empty = new Ledger("a", 0, 0, new OwnCluster(""));
+    empty.unansweredLooks = 2;
+    List<String> addresses = List.of(empty.address);
+
+    try (Ledgers ledgers = Ledgers.ofNoCluster(addresses, List.of(SECRET))) {
+      assertThat(InitCommand.emptyNodes(ledgers, addresses, "nothing was founded"))
+          .extracting(status -> status.getNode().getName())
+          .containsExactly("a");
+    }
+  }
+
   private static String clusterOf(long epoch) {
     return "%016x".formatted(epoch);
   }
@@ -174,16 +187,19 @@ class DrainAndVouchTest {
     volatile List<String> awaited = List.of();
 
     Ledger(String name, long epoch, int looksBeforeTheElection) throws IOException {
+      this(
+          name,
+          epoch,
+          looksBeforeTheElection,
+          OwnCluster.of(Affiliations.memberOf(clusterOf(epoch))));
+    }
+
+    Ledger(String name, long epoch, int looksBeforeTheElection, OwnCluster cluster)
+        throws IOException {
       this.name = name;
       this.epoch = epoch;
       this.looksBeforeTheElection = looksBeforeTheElection;
-      var self =
-          new Identity(
-              name,
-              Link.Role.LEDGER,
-              "",
-              List.of(SECRET),
-              OwnCluster.of(Affiliations.memberOf(clusterOf(epoch))));
+      var self = new Identity(name, Link.Role.LEDGER, "", List.of(SECRET), cluster);
       var any = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
       address =
           "127.0.0.1:"
