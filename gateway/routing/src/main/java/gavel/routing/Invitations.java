@@ -40,7 +40,7 @@ public final class Invitations {
 
   private static final class Interest {
     long until = Long.MAX_VALUE;
-    long lookUpAt;
+    long lookUpAt = Long.MIN_VALUE;
   }
 
   final Fitness fitness;
@@ -68,9 +68,7 @@ public final class Invitations {
 
   /** Call when a sale's first bidder comes. */
   public void want(String sale) {
-    var interest = new Interest();
-    interest.lookUpAt = loop.millis() + Deadlines.IN_USE;
-    wanted.put(sale, interest);
+    wanted.put(sale, new Interest());
     ask(sale);
   }
 
@@ -104,10 +102,12 @@ public final class Invitations {
   /** Names a sale if bidders want that and the lane is fit. */
   void ask(String sale) {
     ShardRoute shard = shards.holding(sale);
-    if (shard != null
-        && wanted.containsKey(sale)
-        && !named.containsKey(sale)
-        && fitness.isFitFor(shard)) {
+    if (shard == null || !wanted.containsKey(sale) || named.containsKey(sale)) {
+      return;
+    }
+    // It can be fit only on a link to the owner, which nothing else may need.
+    shards.use(shard, sale, loop.millis());
+    if (fitness.isFitFor(shard)) {
       named.put(sale, new Invitation(shard, loop.millis()));
       visits.add(sale, false);
     }
@@ -137,7 +137,7 @@ public final class Invitations {
     wanted.forEach(
         (sale, interest) -> {
           ask(sale);
-          // A watch may outlive its route.
+          // A stream may watch nothing, and a watch may outlive its route.
           if (now >= interest.lookUpAt && shards.holding(sale) == null) {
             interest.lookUpAt = now + Deadlines.IN_USE;
             locator.relocate(sale);

@@ -75,7 +75,11 @@ final class Cluster {
 
   /** Returns its place among the {@link #gateways}, which are lanes of the same kind. */
   int addBroadcaster(String name) {
-    gateways.add(newGateway(name, Cell.ofBroadcaster("")));
+    return addBroadcaster(name, "");
+  }
+
+  int addBroadcaster(String name, String cell) {
+    gateways.add(newGateway(name, Cell.ofBroadcaster(cell)));
     return gateways.size() - 1;
   }
 
