@@ -56,14 +56,11 @@ public final class LedgerProcess implements AutoCloseable {
    * is used, which reports it.
    */
   public static void preloadCode() {
+    // SLF4J complains if one thread logs while another is setting it up.
+    var _ = LoggerFactory.getILoggerFactory();
     inBackground(NettyNetwork::preloadTls);
     inBackground(() -> Zstd.compress(new byte[1]));
-    inBackground(
-        () ->
-            List.of(
-                LoggerFactory.getILoggerFactory(),
-                WalBatch.getDescriptor(),
-                Envelope.getDescriptor()));
+    inBackground(() -> List.of(WalBatch.getDescriptor(), Envelope.getDescriptor()));
   }
 
   /** Likewise, but only once the options are known to be good, since an exit could crash in it. */
