@@ -37,8 +37,8 @@ import org.jspecify.annotations.Nullable;
  * nothing. That holds only if each unproven member that answers is bound, and was never released. A
  * leaver is released as it is proven, so its last round has each fellow note the leave as used.
  *
- * <p>An old disk may name members that have all gone, or none but itself. So the replica first
- * waits for its host's recovery hints, and never takes its own word that it is alone.
+ * <p>An old disk may name members that have all gone, or so few that all their disks may be old. So
+ * the replica first waits for its host's recovery hints, and never takes the word of so few.
  */
 final class Recovering implements RoleState {
   private record Answer(String from, long incarnation, boolean proven, SurveyReply holdings) {
@@ -418,8 +418,11 @@ final class Recovering implements RoleState {
     boolean seconded =
         Members.all(newest.getMembership()).stream()
             .anyMatch(member -> !member.equals(state.self) && remembers(member));
+    RecoveryHints hints = state.recoveryHints;
+    boolean mayAllBeOld =
+        !seconded || Members.all(newest.getMembership()).size() <= hints.getMinority();
     return (newest.getIndex() == 0 && (seconded || state.isFounding()))
-        || (state.recoveryHints.getAsked() && (seconded || state.recoveryHints.getMayBeAlone()));
+        || (hints.getAsked() && (!mayAllBeOld || hints.getMayBeAlone()));
   }
 
   /** Only a vouch that does without the archive gives up what that holds. */

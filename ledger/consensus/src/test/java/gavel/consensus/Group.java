@@ -42,6 +42,9 @@ final class Group {
   /** Whether machines send coalesced heartbeats. One travels as a message with no body. */
   boolean coalescing;
 
+  /** How many disks a host says may be old together. */
+  int minority;
+
   int packetsSent;
   int snapshotsInstalled;
 

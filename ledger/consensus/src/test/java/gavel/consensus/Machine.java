@@ -62,7 +62,7 @@ final class Machine {
     RaftSettings settings =
         new RaftSettings(name, random.nextLong() | 1, ELECTION_TICKS, HEARTBEAT_TICKS, 64, 4);
     raft = new Raft(settings, saved, applied, random);
-    raft.orient(ASKED);
+    raft.orient(ASKED.toBuilder().setMinority(group.minority).build());
   }
 
   SavedState saved() {

@@ -72,6 +72,7 @@ final class Storm {
     founders = names.subList(0, founderCount);
     group = new Group(String.join("", founders), random);
     group.coalescing = seed % 4 != 0;
+    group.minority = size / 2;
     if (founderCount < size) {
       group.await(group::isLevel);
       names.subList(founderCount, size).forEach(group::join);

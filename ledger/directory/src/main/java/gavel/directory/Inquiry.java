@@ -140,6 +140,7 @@ final class Inquiry {
         RecoveryHints.newBuilder()
             .setAsked(current || (listened && waited))
             .setConfirmed(isConfirmed())
+            .setMinority((replicas() - 1) / 2)
             .setMayBeAlone(mayBeAlone(replica.getShard()));
     ShardRecord record = copy.shard(replica.getShard());
     if (record != null) {
@@ -214,9 +215,9 @@ final class Inquiry {
   }
 
   /**
-   * A cluster of one looks just like the old disk of its first node. They are told apart by the
-   * directory's owner, or by enough other nodes to make up a shard. With one replica, an old disk
-   * is beyond any promise.
+   * A cluster that has yet to grow looks just like the old disks of its first nodes. They are told
+   * apart by the directory's owner, or by enough other nodes to make up a shard. With one replica,
+   * an old disk is beyond any promise.
    */
   private boolean mayBeAlone(int shard) {
     int others = replicas() - 1;

@@ -50,12 +50,16 @@ final class OldDiskCheck {
           recoveryHints.toBuilder().setAsked(true).setConfirmed(true).setMayBeAlone(true).build();
     }
     boolean awaitsStore = host.orient(replica.getShard(), recoveryHints);
-    if (replica.getVotersCount() == 1 && !recoveryHints.getMayBeAlone()) {
+    List<String> awaited =
+        recoveryHints.getAsked() ? List.of() : inquiry.awaited(replica.getShard());
+    int voters = replica.getVotersCount();
+    if (voters > 0
+        && voters <= Math.max(1, recoveryHints.getMinority())
+        && !recoveryHints.getMayBeAlone()) {
       warn(
           "this disk may be older than the cluster's other ledger nodes, so it waits for them; if"
               + " there have never been any, run gavel vouch");
-    } else if (!recoveryHints.getAsked() && waiting.isEmpty()) {
-      List<String> awaited = inquiry.awaited(replica.getShard());
+    } else if (!awaited.isEmpty() && waiting.isEmpty()) {
       warn(
           "this disk may be an old copy whose shards have since moved, so it waits to hear from "
               + String.join(", ", awaited.stream().limit(MOST_NAMED).toList())

@@ -9,6 +9,7 @@ import gavel.protocol.wire.Node;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -127,6 +128,21 @@ class FormerMembersTest {
         .anyMatch(ReplicaStatus::getProven)
         .allMatch(it -> it.getProven() == Collections.disjoint(it.getVotersList(), silent));
     site.assertNothingIsLost();
+  }
+
+  @Test
+  void aNodeThatAwaitsOnlyACallersCopyTellsNobodyToStartAnEmptyListOfNodes() {
+    var site = new Site(0, 6);
+    List<String> seeds = site.first().stream().map(machine -> machine.name).toList();
+    site.first().forEach(machine -> machine.seeds = seeds);
+    site.copyTheFirstBeforeTheRestJoin().drainTheFirst().bid();
+    for (String old : seeds) {
+      site.rest().forEach(machine -> site.cluster.network.slow(old, machine.name, 20_000));
+    }
+
+    site.assertOldDisksAreNotProven();
+
+    assertThat(site.first()).noneMatch(machine -> waitingOf(machine).contains("hear from ;"));
   }
 
   private static String waitingOf(Machine machine) {

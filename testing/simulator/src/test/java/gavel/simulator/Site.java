@@ -18,6 +18,7 @@ final class Site {
   final Machine a;
   final Machine b;
   final Machine c;
+  private final int replicas;
   private final Clients clients;
   private final Bidders bidders;
   private final Staff staff;
@@ -26,9 +27,14 @@ final class Site {
   private List<Machine> drained = List.of();
 
   Site(int seed, int nodes) {
+    this(seed, nodes, 3);
+  }
+
+  Site(int seed, int nodes, int replicas) {
+    this.replicas = replicas;
     world = new World(seed, null);
     var evidence = new Evidence(world, true);
-    Scenario scenario = Scenario.calm(3, nodes);
+    Scenario scenario = Scenario.calm(replicas, nodes);
     cluster = new Cluster(world, scenario, evidence);
     operator = new Operator(cluster.network, scenario.ledgers());
     clients = new Clients(world, cluster.gateways);
@@ -53,9 +59,25 @@ final class Site {
     return founded();
   }
 
+  /** Begins with A and B, which know of no other node and cannot reach them yet. */
+  Site foundedByTwo() {
+    cluster.machines.forEach(Machine::stopFounding);
+    a.seeds = List.of(a.name);
+    a.founders = a.seeds;
+    b.seeds = a.seeds;
+    cuts =
+        cluster.machines.stream()
+            .skip(2)
+            .flatMap(machine -> Disaster.isolate(cluster, machine).stream())
+            .toList();
+    founded();
+    await(() -> Cluster.replicasOn(a).stream().allMatch(r -> r.getVotersCount() == 2));
+    return founded();
+  }
+
   Site grow() {
     cuts.forEach(cluster.network::mend);
-    await(() -> Cluster.replicasOn(a).stream().allMatch(r -> r.getVotersCount() == 3));
+    await(() -> Cluster.replicasOn(a).stream().allMatch(r -> r.getVotersCount() == replicas));
     await(cluster::isWhole);
     return this;
   }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import gavel.protocol.directory.Ask;
 import gavel.protocol.directory.ReplicaStatus;
 import java.util.List;
+import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -51,6 +52,38 @@ class SoleFounderTest {
 
     site.assertNothingIsProvenOn(site.a);
     site.assertNothingIsLost();
+  }
+
+  /** Two disks are a minority of five, so both may be old. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void soDoTheOldDisksOfTheFirstTwoOfFive(int seed) {
+    var site = new Site(seed, 5, 5).foundedByTwo();
+    SimDisk.Image first = site.a.disk.backUp();
+    SimDisk.Image second = site.b.disk.backUp();
+    site.grow().bid();
+
+    site.cutPower();
+    site.a.disk.restore(first);
+    site.b.disk.restore(second);
+    List.of(site.a, site.b).forEach(Machine::start);
+
+    List.of(site.a, site.b).forEach(site::assertNothingIsProvenOn);
+    site.assertNothingIsLost();
+  }
+
+  @Test
+  void theFirstTwoOfFiveThatAreAloneGoOnAfterAVouch() {
+    var site = new Site(0, 5, 5).foundedByTwo();
+    List.of(site.a, site.b).forEach(machine -> machine.stop(false));
+    List.of(site.a, site.b).forEach(Machine::start);
+    site.assertNothingIsProvenOn(site.a);
+    assertThat(Objects.requireNonNull(site.a.running()).node().agent().status().getWaiting())
+        .endsWith("run gavel vouch");
+
+    site.operator.vouch(List.of(), () -> true);
+
+    site.awaitLeadersOn(site.a);
   }
 
   @ParameterizedTest
