@@ -37,6 +37,7 @@ final class RaftLog {
   private final NavigableMap<Long, Long> syncing = new TreeMap<>();
   private Position base = Position.getDefaultInstance();
   private boolean resetUnsaved;
+  private boolean commitUnsaved;
   private long handedToDisk;
   private long synced;
   private long commit;
@@ -233,7 +234,14 @@ final class RaftLog {
 
   void commitThrough(long index) {
     check(index <= lastIndex(), "only entries in the log are committed");
+    long change = membershipIndex();
+    // Until a disk shows that a removal has committed, a survey may wait for the removed voter.
+    commitUnsaved |= commit < change && change <= index && removesAVoter(change);
     commit = Math.max(commit, index);
+  }
+
+  private boolean removesAVoter(long index) {
+    return membershipAt(index).getVotersCount() < membershipAt(index - 1).getVotersCount();
   }
 
   List<Entry> takeCommitted(long maxBytes) {
@@ -266,7 +274,7 @@ final class RaftLog {
   }
 
   boolean hasUnsaved() {
-    return resetUnsaved || handedToDisk < lastIndex();
+    return resetUnsaved || commitUnsaved || handedToDisk < lastIndex();
   }
 
   void takeUnsaved(Save.Builder save, long saveId) {
@@ -275,6 +283,7 @@ final class RaftLog {
     }
     save.addAllEntries(range(handedToDisk, lastIndex())).setCommit(commit);
     resetUnsaved = false;
+    commitUnsaved = false;
     handedToDisk = lastIndex();
     syncing.put(saveId, lastIndex());
   }

@@ -96,6 +96,22 @@ class UncommittedRemovalTest {
     group.await(() -> !group.leaders().isEmpty());
   }
 
+  @Test
+  void aRemovalsCommitIsSyncedThoughNoEntryFollows() {
+    Group group = Group.of("ABC");
+    group.machine("C").crash();
+    assertThat(group.raft("A").remove("C")).isEqualTo(ChangeStatus.STARTED);
+    group.await(group::isLevel);
+
+    for (Machine machine : group.running()) {
+      // What it has applied since its last sync is lost too.
+      machine.rollBack(machine.savesOnDisk());
+      machine.start();
+    }
+
+    group.await(() -> !group.leaders().isEmpty());
+  }
+
   private static Group replacingC() {
     Group group = Group.of("ABC");
     group.add("D");
