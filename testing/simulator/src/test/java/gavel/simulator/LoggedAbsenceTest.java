@@ -8,7 +8,9 @@ import gavel.protocol.auction.Result;
 import gavel.protocol.directory.ReplicaStatus;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -88,6 +90,16 @@ class LoggedAbsenceTest {
     void assertWaits() {
       run(A_WHILE_MILLIS);
       assertThat(sale.replicas()).isNotEmpty().noneMatch(ReplicaStatus::getOwner);
+    }
+
+    /** The status advises a vouch for those whom the replicas await. */
+    void assertWaitsUntilAVouchFor(Machine lost) {
+      assertWaits();
+      assertThat(sale.replicas().stream().flatMap(it -> it.getAwaitedList().stream()).distinct())
+          .containsExactly(lost.name);
+      vouchWithout(lost);
+      run(SOON_MILLIS);
+      assertThat(sale.replicas()).allMatch(it -> it.getProven() && !it.getLeader().isEmpty());
     }
 
     void vouchWithout(Machine... lost) {
@@ -239,6 +251,106 @@ class LoggedAbsenceTest {
     trio.run(SOON_MILLIS);
 
     assertThat(trio.sale.store.objects.keySet()).anyMatch(it -> it.contains("/release-"));
+  }
+
+  /** The release is in the store, and nowhere else once the process has died. */
+  @Test
+  void aReleaseThatACrashCutShortIsFinishedAndSoRenewed() {
+    var trio = new Trio(0).withCDead();
+    trio.sale.store.unwritable =
+        name -> {
+          if (name.contains("/release-")) {
+            trio.sale.world.after(0, () -> trio.a.stop(true));
+          }
+          return false;
+        };
+    trio.b.stop(true);
+    trio.sale.await(() -> trio.a.running() == null);
+    trio.sale.store.unwritable = _ -> false;
+    assertThat(trio.sale.store.objects.keySet()).anyMatch(it -> it.contains("/release-"));
+    List.of(trio.a, trio.b).forEach(Machine::start);
+    trio.run(SOON_MILLIS);
+
+    trio.a.stop(false);
+    trio.a.start();
+
+    trio.assertGoesOnSoon();
+  }
+
+  /** B may have gone on with C after its release, and have come back on an older disk. */
+  @Test
+  @Tag("known-limit")
+  void twoCrashesSecondsApartWaitForTheAbsentOne() {
+    var trio = new Trio(0).withCDead();
+    trio.a.stop(false);
+    trio.run(3000);
+    trio.b.stop(false);
+    List.of(trio.a, trio.b).forEach(Machine::start);
+
+    trio.assertWaitsUntilAVouchFor(trio.c);
+  }
+
+  /** B may only be cut off, and may yet count what C has forgotten. */
+  @Test
+  @Tag("known-limit")
+  void anAbsentNodeThatHasRebootedWaitsForOneThatDiedMeanwhile() {
+    var trio = new Trio(0).withCDead();
+    trio.b.stop(false);
+    trio.c.start();
+
+    trio.assertWaitsUntilAVouchFor(trio.b);
+  }
+
+  /** B would take A's next start, on any disk, for the reboot that A announced. */
+  @Test
+  @Tag("known-limit")
+  void aLeaverThatRestartsWithNoRebootWaitsForItsFellow() {
+    var trio = new Trio(0, LoggedAbsenceTest::removeArchive);
+    Runnable back = trio.cutOff(trio.c);
+    trio.run(2000);
+    Machine.Running leaver = Objects.requireNonNull(trio.a.running());
+    trio.sale.operator.leave(trio.a.name, () -> {});
+    trio.run(100);
+    leaver
+        .process()
+        .execute(
+            () -> leaver.node().handOver(() -> trio.sale.world.after(0, () -> trio.a.stop(true))));
+    trio.sale.await(() -> trio.a.running() == null);
+    trio.b.stop(false);
+    back.run();
+    trio.a.start();
+
+    trio.assertWaitsUntilAVouchFor(trio.b);
+  }
+
+  @Test
+  @Tag("known-limit")
+  void aVouchThatWasCutShortKeepsLaterAbsencesFromServing() {
+    var trio = new Trio(0);
+    trio.sale.cutPower();
+    List.of(trio.a, trio.b).forEach(Machine::start);
+    trio.run(3000);
+    trio.sale.store.unwritable =
+        name -> {
+          if (name.contains("/unbound-")) {
+            trio.sale.world.after(0, trio.sale::cutPower);
+          }
+          return false;
+        };
+    trio.sale.operator.vouch(List.of(trio.c.name), () -> trio.a.running() != null);
+    trio.sale.await(() -> trio.a.running() == null);
+    trio.sale.store.unwritable = _ -> false;
+    trio.run(A_WHILE_MILLIS);
+    trio.sale.machines.forEach(Machine::start);
+    trio.assertGoesOnSoon();
+
+    trio.withCDead();
+    trio.a.stop(false);
+    trio.a.start();
+    trio.run(A_WHILE_MILLIS);
+
+    assertThat(Cluster.replicasOn(trio.a))
+        .anyMatch(it -> it.getArchive().getTrouble().contains("a vouch has gone on"));
   }
 
   @Test

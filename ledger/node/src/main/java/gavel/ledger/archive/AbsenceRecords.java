@@ -28,13 +28,22 @@ record AbsenceRecords(ObjectStore store, ObjectNames names, String node) {
   /** Writes the release, and returns the node's latest generation that has a claim, or 0. */
   long release(Absence absence) throws IOException {
     String claims = claims(absence);
-    String renewal = absence.getRenewals() == 0 ? "" : "-" + hex(absence.getRenewals());
-    List<String> found = writeAndList(absence, releaseBy(node, absence) + renewal);
+    List<String> found = writeAndList(absence, ownRelease(absence));
     requireOpen(absence.getStore());
     return found.stream()
         .filter(name -> name.startsWith(claims))
         .mapToLong(name -> ObjectNames.parse(name.substring(claims.length())))
         .reduce(0, Math::max);
+  }
+
+  /** Whether the store has this node's release from the absence, as it was last renewed. */
+  boolean hasOwnRelease(Absence absence) throws IOException {
+    return store.list(names.absence(absence.getId())).contains(ownRelease(absence));
+  }
+
+  private String ownRelease(Absence absence) {
+    String renewal = absence.getRenewals() == 0 ? "" : "-" + hex(absence.getRenewals());
+    return releaseBy(node, absence) + renewal;
   }
 
   /** Writes the claim, and returns those of the members that have a release which counts. */

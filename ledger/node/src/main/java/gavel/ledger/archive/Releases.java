@@ -42,6 +42,9 @@ public final class Releases {
 
     /** The last absence for which the store may have this node's release. */
     long tried;
+
+    final Calls looks = new Calls();
+    boolean hasLooked;
   }
 
   private final @Nullable Archive archive;
@@ -117,7 +120,25 @@ public final class Releases {
       claim(archive, replica, shard, query.get());
     } else if (wantsRelease(raft, shard, isShuttingDown) || isDueAgain(raft, shard)) {
       release(archive, replica, shard, absence);
+    } else if (!shard.hasLooked && raft.releasable().isPresent()) {
+      lookForOwnRelease(archive, shard, absence);
     }
+  }
+
+  /** An earlier start may have died between writing its release and telling its own disk. */
+  private void lookForOwnRelease(Archive in, Shard shard, Absence absence) {
+    AbsenceRecords records = records(in);
+    call(
+        in,
+        shard.looks,
+        Deadlines.TAIL_POLL,
+        () -> records.hasOwnRelease(absence),
+        isThere -> {
+          shard.hasLooked = true;
+          if (isThere && shard.tried == 0) {
+            shard.tried = Raft.bindingOf(absence);
+          }
+        });
   }
 
   private Shard newShard() {
