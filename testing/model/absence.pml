@@ -21,7 +21,9 @@
  *          COUNT_ACK, COUNT_VOTE, GIVE_ACK, GIVE_VOTE, UNSYNCED_LEADER, UNCONFIRMED,
  *          CONFIRM_BY_QUORUM, END_AT_ONCE, END_UNCOMMITTED, RENAME_AT_ONCE, CHANGE_CONFIRMED,
  *          NO_STORE, OWN_RELEASE, READ_EARLY, ABSENT_SURVEYS, SKIP_PRESENT, NO_CLAIM, ONE_WORD,
- *          STORE_FORGETS, RENEWAL_UNCONFIRMED, ONE_RENEWAL.
+ *          STORE_FORGETS, RENEWAL_UNCONFIRMED, ONE_RENEWAL,
+ *          BOTH_REBOOTED (a release is no obstacle if every present member is unproven),
+ *          RETURNER (an absent replica does without present ones that have no release).
  * Goals, each of which must be reached: see absence-goals.pml.
  */
 
@@ -312,7 +314,15 @@ inline release() {
 
 /* ---- The short survey. `doubted` is those that answered it as unproven, itself included. ---- */
 
+#ifdef RETURNER
+#define MAY_BE_SKIPPED EVERYONE
+#define MAY_RETURN \
+  (!IS_PRESENT && r[ME].doubted == BIT(ME) && (r[ME].heard & PRESENT(BEST)) != 0 && \
+   (RELEASED_SINCE(BEST) & ~r[ME].heard) == 0)
+#else
 #define MAY_BE_SKIPPED ABSENTEES
+#define MAY_RETURN false
+#endif
 #define IS_EXCUSED r[ME].excused
 #define forgetSurvey(n) r[n].doubted = 0; r[n].excused = 0; forgetDisks(n); forgetAsking(n)
 
@@ -345,6 +355,9 @@ byte readAtStart[REPLICAS];
 #define NONE_RELEASED IS_UNRELEASED
 #elif defined(NO_STORE)
 #define NONE_RELEASED true
+#elif defined(BOTH_REBOOTED)
+#define NONE_RELEASED \
+  ((PRESENT(BEST) & ~r[ME].doubted) == 0 || (RELEASED(BEST) & r[ME].doubted & PRESENT(BEST)) == 0)
 #elif defined(OWN_RELEASE)
 #define NONE_RELEASED !HAS(RELEASED(BEST), ME)
 #elif defined(READ_EARLY)
@@ -382,7 +395,7 @@ inline noteAnswer(n) {
 
 #define MAY_EXCUSE \
   (r[ME].role == SURVEYING && !r[ME].excused && (ASKED & ~r[ME].heard) != 0 && IS_IN_FORCE && \
-   IS_PRESENT && ALL_ANSWERED && IS_SECONDED && NONE_RELEASED)
+   ((IS_PRESENT && ALL_ANSWERED && IS_SECONDED && NONE_RELEASED) || MAY_RETURN))
 inline excuse() {
   claim(BEST);
   r[ME].excused = 1

@@ -5,7 +5,8 @@
  *
  * Here a release is never forgotten, which only adds behaviours.
  *
- * Broken rules, each of which must fail: LEAVE_REUSED, NOTE_FORGOTTEN, READMIT_UNNOTED.
+ * Broken rules, each of which must fail: LEAVE_REUSED, NOTE_FORGOTTEN, READMIT_UNNOTED,
+ *          RESTART_RELEASES (a leaver that starts again with its witness counts the absent).
  */
 
 byte used[REPLICAS]; /* on disk: one more than the entry through which leaves are used up */
@@ -88,4 +89,10 @@ inline logReadmit() {
   append(entry[TIP].voters, entry[TIP].members)
 }
 
-#define RELEASE_STEPS STEP(MAY_APPEND && !r[0].proven && entry[TIP].absent != 0, logReadmit())
+#ifdef RESTART_RELEASES
+#define RESTART_STEP STEP(ME == 0 && r[0].proven && IS_BOUND(0), restart(); RELEASED(LAST(0)) = BIT(0))
+#else
+#define RESTART_STEP
+#endif
+#define RELEASE_STEPS \
+  RESTART_STEP STEP(MAY_APPEND && !r[0].proven && entry[TIP].absent != 0, logReadmit())

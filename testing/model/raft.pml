@@ -13,13 +13,13 @@
  *          ONE_ORDER (a survey is answered from the highest replica down, and in no other order),
  *          OTHER_ORDER (likewise from the lowest up),
  *          CHANGES (allow promotion, removal and tombstones),
- *          GROW (replica 0 founds the group alone and adds the others; then a disk may go back),
+ *          GROW (the set that founds the group and adds the others; then disks may go back),
  *          WITNESS (replica 0's disk is copied and swapped, and a witness judges it),
  *          VOUCH (an operator names each wiped disk as lost, so a survey may end without it),
  *          ABSENTEES (the set that may be logged as absent; see absence.pml).
  * Broken rules, each of which must fail:
  *          NO_RECOVERY, UNSPENT_VOTE, EARLY_READMIT, ASK_QUORUM, ASK_ONCE, OVERLAPPING_CHANGES,
- *          WITNESS_INDEX, WITNESS_COUNT, WAIVE_ANY, OWN_WORD, SKIP_REMOVED.
+ *          WITNESS_INDEX, WITNESS_COUNT, WAIVE_ANY, OWN_WORD, WORD_OF_TWO, SKIP_REMOVED.
  */
 
 #define BIT(i) (1 << (i))
@@ -302,6 +302,8 @@ inline accept(t, e) {
 
 /* The others join as learners, all in one entry to spare the search. */
 #define MAY_ADD (MAY_APPEND && SETTLED && entry[TIP].members != EVERYONE)
+/* Of five, they are promoted in one order, for the same reason. */
+#define IS_NEXT_VOTER(n) (REPLICAS < 5 || entry[TIP].voters == BIT(n) - 1)
 
 #ifdef GROW
 #define MAY_RETIRE(e) false /* nobody is removed */
@@ -389,7 +391,13 @@ inline ask(n) {
 #else
 #define ENOUGH ((ASKED & ~r[ME].heard) == 0 || IS_EXCUSED)
 #endif
-#define SURVEYED (r[ME].role == SURVEYING && ENOUGH && HAS(entry[r[ME].best].members, ME) && ASKED != BIT(ME))
+/* The members of an old log may be so few that all their disks have gone back. */
+#ifdef WORD_OF_TWO
+#define MAY_ALL_BE_OLD (ASKED == BIT(ME))
+#else
+#define MAY_ALL_BE_OLD (2 * SIZE(ASKED) < VOTERS)
+#endif
+#define SURVEYED (r[ME].role == SURVEYING && ENOUGH && HAS(entry[r[ME].best].members, ME) && !MAY_ALL_BE_OLD)
 #ifdef OWN_WORD
 #define SEEMS_ALONE (!r[ME].proven && entry[NEWEST(ME)].members == BIT(ME))
 #else
@@ -402,6 +410,8 @@ inline ask(n) {
 
 #ifdef NAMED
 #define HAS_BEGUN true
+#elif defined(GROW) && REPLICAS == 5
+#define HAS_BEGUN GROWN
 #else
 #define HAS_BEGUN (highest > 0)
 #endif
@@ -474,7 +484,8 @@ inline wipe() {
 #elif defined(GROW)
 #define CHANGE_STEPS(n) \
   STEP(n == 0 && MAY_ADD, changeMembers(entry[TIP].voters, EVERYONE)) \
-  STEP(n < REPLICAS && MAY_PROMOTE(n), changeMembers(entry[TIP].voters | BIT(n), entry[TIP].members))
+  STEP(n < REPLICAS && MAY_PROMOTE(n) && IS_NEXT_VOTER(n), \
+       changeMembers(entry[TIP].voters | BIT(n), entry[TIP].members))
 #else
 #define CHANGE_STEPS(n)
 #endif
@@ -545,7 +556,7 @@ proctype replica() {
 init {
   atomic {
 #ifdef GROW
-    entry[0].path = 1; entry[0].voters = BIT(0); entry[0].members = BIT(0);
+    entry[0].path = 1; entry[0].voters = GROW; entry[0].members = GROW;
 #else
     entry[0].path = 1; entry[0].voters = BIT(VOTERS) - 1; entry[0].members = EVERYONE;
 #endif
