@@ -14,7 +14,6 @@ import gavel.protocol.disk.Applied;
 import java.io.*;
 import java.nio.file.*;
 import java.util.*;
-import java.util.zip.GZIPInputStream;
 
 /**
  * Copies a backup, and adds finished sales by the real rules, far faster than an API could.
@@ -46,7 +45,7 @@ final class AgedBackup implements Packs {
     SortedMap<Integer, MemoryStore> stores = new TreeMap<>();
     List<BackupPart> facts = new ArrayList<>();
     Files.createFile(Path.of(words[1]));
-    try (var in = new GZIPInputStream(new FileInputStream(words[0]));
+    try (var in = BackupInput.open(Path.of(words[0]), List.of(words[2]));
         var out = new BackupFile(Path.of(words[1]))) {
       out.write(BackupPart.parseDelimitedFrom(in));
       for (BackupPart part; !(part = BackupPart.parseDelimitedFrom(in)).hasDigest(); ) {

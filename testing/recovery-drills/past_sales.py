@@ -5,12 +5,12 @@
 With no EVENT, it lists them.
 """
 
-import gzip
 import json
 import os
 import random
 import re
 import shutil
+import subprocess
 import sys
 import threading
 import time
@@ -126,7 +126,8 @@ class Site(Cluster):
     def backup_has(self, text: str) -> bool:
         file = self.dir / f"backup-{time.time_ns()}"
         self.operate("backup", file)
-        return text.encode() in gzip.decompress(file.read_bytes())
+        decrypt = Path(__file__).resolve().parents[1] / "print-backup/run"
+        return text.encode() in subprocess.check_output([decrypt, file, self.secrets])
 
     def is_ready(self, name: str) -> bool:
         self.ports["monitor"] = self.ports[name] + 3

@@ -4,6 +4,7 @@ import static gavel.cli.Run.gavel;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import gavel.cli.operator.BackupInput;
 import gavel.cli.operator.Ledgers;
 import gavel.cli.operator.Survey;
 import gavel.protocol.directory.BackupPart;
@@ -173,10 +174,10 @@ class OperationsIT {
     }
   }
 
-  /** Packed again, with another title. */
+  /** Packed again as 0.7.0 would have, with another title. */
   private Path altered(Path backup) throws Exception {
     Path altered = temp.resolve("altered");
-    try (var in = new GZIPInputStream(Files.newInputStream(backup));
+    try (var in = BackupInput.open(backup, folder.secrets().cluster());
         var out = new GZIPOutputStream(Files.newOutputStream(altered))) {
       String content = new String(in.readAllBytes(), StandardCharsets.ISO_8859_1);
       out.write(content.replace("Vase", "Fake").getBytes(StandardCharsets.ISO_8859_1));

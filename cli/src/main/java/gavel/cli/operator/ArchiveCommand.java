@@ -60,6 +60,12 @@ public final class ArchiveCommand implements Callable<Integer> {
   @Nullable String archive;
 
   @Option(
+      names = "--digest",
+      paramLabel = "HEX",
+      description = "What 'gavel backup' printed, if the cluster secret has been replaced since.")
+  @Nullable String digest;
+
+  @Option(
       names = "--despite-missing-sales",
       description = "Renew even though no ledger can read some past sales.")
   boolean despiteMissingSales;
@@ -85,7 +91,9 @@ public final class ArchiveCommand implements Callable<Integer> {
       } else if (action.backup != null && archive != null) {
         String cluster =
             survey.clusterId().orElseThrow(() -> new CommandFailure("the cluster has no archive"));
-        long packs = new BackedUpPacks(archive, target.secrets(), cluster).shelve(action.backup);
+        var reader = new BackupReader(action.backup, target, digest);
+        long packs =
+            new BackedUpPacks(archive, target.secrets(), cluster).shelve(action.backup, reader);
         out.printf(
             "The store has the backup's packs: %d. 'gavel status' shows when none is missing.%n",
             packs);

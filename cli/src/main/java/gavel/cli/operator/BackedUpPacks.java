@@ -12,15 +12,12 @@ import gavel.protocol.directory.BackupPart;
 import gavel.protocol.directory.Pairs;
 import gavel.storage.archive.SideBySide;
 import gavel.storage.archive.Stores;
-import java.io.BufferedInputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.zip.GZIPInputStream;
 import java.util.zip.ZipException;
 
 /**
@@ -41,12 +38,11 @@ final class BackedUpPacks {
   }
 
   /** Returns how many it has. */
-  long shelve(Path backup) throws IOException {
+  long shelve(Path backup, BackupReader reader) throws IOException {
     usual.announce();
     long count = 0;
     List<Background.Job<ByteString>> jobs = new ArrayList<>();
-    try (InputStream raw = Files.newInputStream(backup);
-        InputStream in = new BufferedInputStream(new GZIPInputStream(raw, 1 << 16))) {
+    try (InputStream in = reader.open()) {
       for (BackupPart part; (part = BackupPart.parseDelimitedFrom(in)) != null; ) {
         Pairs pairs = part.getPairs();
         for (int i = 0; i < pairs.getKeysCount(); i++) {

@@ -34,7 +34,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
-@Command(name = "backup", description = "Copies a running cluster into one file.")
+@Command(name = "backup", description = "Copies a running cluster into one encrypted file.")
 public final class BackupCommand implements Callable<Integer> {
   static final int FORMAT = 3;
 
@@ -83,7 +83,8 @@ public final class BackupCommand implements Callable<Integer> {
     spec.commandLine()
         .getOut()
         .printf(
-            "Backed up. Sales: %d, bytes: %,d.%n%s%n%s%n",
+            "Backed up. Sales: %d, bytes: %,d.%n%s%n"
+                + "Only the cluster secret or this digest opens the file, so keep both apart from it.%n%s%n",
             written.sales,
             Files.size(file),
             photographs == null

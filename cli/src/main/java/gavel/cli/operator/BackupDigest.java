@@ -61,7 +61,7 @@ final class BackupDigest {
     return last.toBuilder().setSignature(ByteString.copyFrom(signature)).build();
   }
 
-  /** For the operator to keep apart from the file, for a restore that lacks the secret. */
+  /** For the operator to keep apart from the file, which it opens and proves without the secret. */
   static String describe(BackupPart last) {
     return "Digest: " + hex(last);
   }

@@ -4,16 +4,14 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import gavel.cli.CommandFailure;
 import gavel.protocol.directory.BackupPart;
 import gavel.protocol.directory.Fact;
-import java.io.BufferedInputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.zip.GZIPInputStream;
+import java.util.Locale;
 import java.util.zip.ZipException;
 import org.jspecify.annotations.Nullable;
 
@@ -42,9 +40,7 @@ final class BackupReader {
     int photographs = 0;
     List<Fact> facts = new ArrayList<>();
     var content = new BackupDigest();
-    try (InputStream raw = Files.newInputStream(file);
-        InputStream in =
-            content.watching(new BufferedInputStream(new GZIPInputStream(raw, 1 << 16)))) {
+    try (InputStream in = content.watching(open())) {
       BackupPart first = BackupPart.parseDelimitedFrom(in);
       int format = first == null ? 0 : first.getHeader().getFormat();
       if (first == null || format < 1 || format > BackupCommand.FORMAT) {
@@ -79,9 +75,21 @@ final class BackupReader {
     }
   }
 
+  /** Its parts, with nothing to show that they are all there and unaltered. */
+  InputStream open() throws IOException {
+    List<String> openers = new ArrayList<>(clusterSecrets());
+    if (expectedDigest != null && !expectedDigest.isEmpty()) {
+      openers.add(expectedDigest.toLowerCase(Locale.ROOT));
+    }
+    return BackupInput.open(file, openers);
+  }
+
+  private List<String> clusterSecrets() throws IOException {
+    return target.hasSecrets() ? target.secrets().cluster() : List.of();
+  }
+
   private boolean isSigned(BackupPart last) throws IOException {
-    List<String> secrets = target.hasSecrets() ? target.secrets().cluster() : List.of();
-    return secrets.stream().anyMatch(it -> BackupDigest.signed(last, it).equals(last));
+    return clusterSecrets().stream().anyMatch(it -> BackupDigest.signed(last, it).equals(last));
   }
 
   /** Whoever can write the file can also renew its digest, or make it look like an old one. */

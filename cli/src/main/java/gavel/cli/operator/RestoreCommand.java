@@ -119,7 +119,7 @@ public final class RestoreCommand implements Callable<Integer> {
       names = "--digest",
       paramLabel = "HEX",
       description =
-          "With FILE: what 'gavel backup' printed, if the backup is from before 0.6.0 or --secrets lacks the secret that signed it.")
+          "With FILE: what 'gavel backup' printed, if the backup is from before 0.6.0 or --secrets lacks the cluster secret of its time.")
   @Nullable String digest;
 
   @Option(

@@ -32,7 +32,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.zip.GZIPInputStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -70,7 +69,7 @@ class BackupCommandTest {
     assertThat(status).isZero();
     assertThat(printed.toString()).contains("follower broke off. Reading shard 1 again");
     List<BackupPart> parts = new ArrayList<>();
-    try (var in = new GZIPInputStream(Files.newInputStream(file))) {
+    try (var in = BackupInput.open(file, List.of(SECRET))) {
       for (BackupPart part; (part = BackupPart.parseDelimitedFrom(in)) != null; ) {
         parts.add(part);
       }
