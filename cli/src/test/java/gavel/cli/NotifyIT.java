@@ -219,6 +219,16 @@ class NotifyIT {
   }
 
   @Test
+  void aWaitingBidderHearsThatTheHouseHasApprovedThem() throws Exception {
+    staff("PUT", "", "{'title':'Spring','currency':'GBP'}");
+    startNotifier();
+    send(as("ada", Role.BIDDER), "PUT", sale + "/my/registration", "{'email':'ada@home.example'}");
+    send(as("staff", Role.ADMIN), "PUT", "/v1/bidders/ada", "{'status':'approved'}");
+    PatientApi.first(() -> mailTo("ada").size(), count -> count > 0);
+    assertThat(news()).containsExactly("ada Approved: Spring");
+  }
+
+  @Test
   void nothingGoesToWhoeverHasOptedOutOrBeenErasedOrGaveNoAddress() throws Exception {
     open("timed", 4, "Jug");
     startNotifier();

@@ -12,6 +12,10 @@ final class Addresses {
     return URLEncoder.encode(id, UTF_8).replace("+", "%20");
   }
 
+  static String bidder(String bidder) {
+    return "/v1/bidders/" + escape(bidder);
+  }
+
   static String sale(String sale) {
     return "/v1/sales/" + escape(sale);
   }

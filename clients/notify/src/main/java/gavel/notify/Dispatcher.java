@@ -59,6 +59,7 @@ final class Dispatcher {
   private final BlockingQueue<Done> done = new LinkedBlockingQueue<>();
   private final List<Done> unrecorded = new ArrayList<>();
   private final Semaphore unrecordedRoom = new Semaphore(UNRECORDED);
+  private final FailingSales failingSales = new FailingSales();
   private final Trouble failures;
   private final Trouble refusals;
   private long turns;
@@ -120,17 +121,34 @@ final class Dispatcher {
       unrecordedRoom.release();
     }
     done.add(outcome);
-    if (outcome.verdict instanceof Verdict.Failed
-        && failuresInARow.incrementAndGet() >= FAILURES_OF_AN_OUTAGE) {
-      Thread.sleep(PAUSE_AFTER_FAILURE_MS);
-    }
   }
 
   private Verdict attempt(Notice notice, Courier courier) throws InterruptedException {
+    String sale = notice.key().sale();
+    boolean isTrial = failingSales.has(sale);
+    long until = isTrial ? failingSales.waitUntil(sale, clock.millis()) : 0;
+    if (until != 0) {
+      return new Verdict.Later(until);
+    }
+    Verdict verdict;
     try {
-      Verdict verdict = judge.decide(notice);
+      if (isTrial) {
+        judge.requireReadable(notice.key());
+      }
+      verdict = judge.decide(notice);
+      if (isTrial) {
+        failingSales.recovered(sale);
+      }
+    } catch (IOException | RuntimeException e) {
+      failingSales.failed(sale, clock.millis());
+      return failed(notice, e.toString());
+    }
+    try {
       return verdict instanceof Message message ? send(message, courier) : verdict;
     } catch (IOException | RuntimeException e) {
+      if (failuresInARow.incrementAndGet() >= FAILURES_OF_AN_OUTAGE) {
+        Thread.sleep(PAUSE_AFTER_FAILURE_MS);
+      }
       return failed(notice, e.toString());
     }
   }

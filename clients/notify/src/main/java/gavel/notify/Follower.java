@@ -5,11 +5,13 @@ import gavel.notify.Outbox.Interest;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.json.JsonMapper;
 
 /**
  * Reads the feed, and notes who may have to be told what. {@link Judge} decides whether it holds.
@@ -19,6 +21,15 @@ final class Follower {
   private static final long OUTBID_DELAY_MS = 1_000;
 
   private static final int LOTS_AHEAD = 5;
+
+  private static final int CAUGHT_UP_AT_ONCE = 1_000;
+
+  /** All that is read of an event. The rest, which may name people, is never saved. */
+  private static final List<String> FIELDS =
+      List.of(
+          ("id type sale lot bidder at since status code source standing leader previous_leader"
+                  + " was_held carried_from ends_at")
+              .split(" "));
 
   private record Event(
       String id, String type, String sale, String lot, String bidder, long at, JsonNode json) {
@@ -33,9 +44,12 @@ final class Follower {
 
   private final Api api;
   private final Outbox outbox;
+  private final HouseApprovals approvals;
+  private final Trouble unreadable = new Trouble("a sale cannot be read, so its notices wait");
   private volatile boolean isReal;
 
-  Follower(Api api, Outbox outbox) {
+  Follower(Api api, Outbox outbox, HouseApprovals approvals) {
+    this.approvals = approvals;
     this.api = api;
     this.outbox = outbox;
   }
@@ -45,7 +59,10 @@ final class Follower {
     return isReal;
   }
 
-  /** Waits a few seconds for a page, and saves all of it or none. */
+  /**
+   * Waits a few seconds for a page, and saves all of it or none. The events of a sale that cannot
+   * be read are put aside for {@link #catchUp}.
+   */
   void readPage() throws IOException, SQLException {
     String cursor = outbox.cursor();
     JsonNode page = api.events(cursor);
@@ -59,18 +76,51 @@ final class Follower {
           "this restored cluster may be a rehearsal, so nobody is told anything; if it is none, start its ledgers with --call-houses");
     }
     List<Outbox.Work> changes = new ArrayList<>();
+    Set<String> behind = new HashSet<>(outbox.salesAside());
     for (JsonNode json : page.path("events")) {
-      changes.add(plan(event(json)));
+      Event event = event(json.asObject().retain(FIELDS));
+      if (behind.contains(event.sale) || !planInto(changes, event)) {
+        behind.add(event.sale);
+        changes.add(() -> outbox.putAside(event.sale, event.json.toString()));
+      }
     }
     if (!next.equals(cursor)) {
-      outbox.change(
-          () -> {
-            for (Outbox.Work change : changes) {
-              change.run();
-            }
-            outbox.setCursor(next);
-          });
+      save(changes, () -> outbox.setCursor(next));
     }
+  }
+
+  /** Tries the events that were put aside, in order. It is for a thread of its own. */
+  void catchUp() throws SQLException {
+    for (String sale : outbox.salesAside()) {
+      List<Outbox.Work> changes = new ArrayList<>();
+      for (String json : outbox.firstAside(sale, CAUGHT_UP_AT_ONCE)) {
+        if (!planInto(changes, event(JsonMapper.shared().readTree(json)))) {
+          break;
+        }
+      }
+      if (!changes.isEmpty()) {
+        save(changes, () -> outbox.dropFirstAside(sale, changes.size()));
+      }
+    }
+  }
+
+  private boolean planInto(List<Outbox.Work> changes, Event event) {
+    try {
+      return changes.add(plan(event));
+    } catch (IOException e) {
+      unreadable.report(event.sale + ": " + e);
+      return false;
+    }
+  }
+
+  private void save(List<Outbox.Work> changes, Outbox.Work progress) throws SQLException {
+    outbox.change(
+        () -> {
+          for (Outbox.Work change : changes) {
+            change.run();
+          }
+          progress.run();
+        });
   }
 
   private static Event event(JsonNode json) {
@@ -88,6 +138,7 @@ final class Follower {
   /** Makes the reads that an event needs, so that none is made while the outbox is locked. */
   private Outbox.Work plan(Event event) throws IOException {
     if (event.type.equals("history_lost")) {
+      approvals.startOver();
       // The judge drops whatever waits and is no longer true, but a result that was sent is not.
       return () -> outbox.reviewResultsSince(Judge.time(event.json, "since"), event.id);
     }
@@ -147,7 +198,7 @@ final class Follower {
     switch (event.type) {
       case "bidder_changed" -> {
         if (!event.text("code").equals("approved")) {
-          outbox.noteUnapproved(event.sale, event.bidder);
+          outbox.noteUnapproved(event.sale, event.bidder, event.at);
         } else if (outbox.noteApproved(event.sale, event.bidder)) {
           tell(event, event.bidder, Kind.APPROVED, 0);
         }
@@ -158,17 +209,26 @@ final class Follower {
       case "bid_cancelled" ->
           outbox.dropInterest(event.sale, event.lot, event.bidder, Interest.HELD);
       case "bid_accepted" -> bid(event);
-      case "closed", "adjusted" -> {
-        if (!event.bidder.isEmpty()) {
-          outbox.addInterest(event.sale, event.lot, event.bidder, Interest.BOUGHT);
-        }
-        for (String bidder :
-            outbox.interested(
-                event.sale, event.lot, Interest.BID, Interest.HELD, Interest.BOUGHT)) {
-          tell(event, bidder, Kind.RESULT, 0);
+      case "bid_dropped" -> {
+        // The price passed a bid that was waiting, whose receipt said only that it was held.
+        if (event.json.has("was_held") && event.text("code").equals("too_low")) {
+          tell(event, event.bidder, Kind.OUTBID, OUTBID_DELAY_MS);
         }
       }
+      case "closed" -> result(event, Interest.BID, Interest.HELD, Interest.BOUGHT);
+      // It changes nothing for those who have never been the buyer.
+      case "adjusted" -> result(event, Interest.BOUGHT);
+      case "sale_deleted" -> outbox.forget(event.sale);
       default -> {}
+    }
+  }
+
+  private void result(Event event, Interest... concerned) throws SQLException {
+    if (!event.bidder.isEmpty()) {
+      outbox.addInterest(event.sale, event.lot, event.bidder, Interest.BOUGHT);
+    }
+    for (String bidder : outbox.interested(event.sale, event.lot, concerned)) {
+      tell(event, bidder, Kind.RESULT, 0);
     }
   }
 

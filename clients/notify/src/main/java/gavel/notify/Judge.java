@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.databind.JsonNode;
 
@@ -25,6 +26,8 @@ final class Judge {
   private final InstantSource clock;
   private final Wording wording;
   private final Trouble badAddresses = new Trouble("mail cannot go to the address that was given");
+  private final ReminderLimit reminders = new ReminderLimit();
+  private final Trouble overLimit = new Trouble("a reminder is over the day's limit");
 
   Judge(Api api, InstantSource clock, Wording wording) {
     this.api = api;
@@ -57,20 +60,49 @@ final class Judge {
       return new Verdict.Later(now + LET_BE_MS);
     }
     return switch (key.kind()) {
-      case APPROVED -> isApproved(registration(key)) ? draft.approved() : DROP;
+      case APPROVED ->
+          notice.isHouseApproval()
+              ? approvedByHouse(key, draft)
+              : isApproved(registration(key)) ? draft.approved() : DROP;
       case OUTBID -> outbid(key, draft);
-      case CLOSING_SOON -> closingSoon(entry(key.sale(), key.lot()), notice.at(), draft);
+      case CLOSING_SOON -> limited(closingSoon(entry(key.sale(), key.lot()), notice.at(), draft));
       case COMING_UP -> {
         JsonNode lot = entry(key.sale(), key.lot());
-        yield takesBids(lot) ? draft.comingUp(lot) : DROP;
+        yield takesBids(lot) ? limited(draft.comingUp(lot)) : DROP;
       }
       case RESULT -> result(key, draft, told);
     };
   }
 
+  /** A verdict does not prove this, since many need no read of the sale. */
+  void requireReadable(Notice.Key key) throws IOException {
+    api.get(
+        key.lot().isEmpty() ? Addresses.sale(key.sale()) : Addresses.entry(key.sale(), key.lot()));
+  }
+
+  private Verdict limited(Verdict reminder) {
+    if (reminder instanceof Message message && !reminders.allows(message.key(), clock.millis())) {
+      overLimit.report("bidder " + message.key().bidder());
+      return DROP;
+    }
+    return reminder;
+  }
+
+  /** It lifts no decline, and is no news in a sale that is over. */
+  private Verdict approvedByHouse(Notice.Key key, Wording.Draft draft) throws IOException {
+    JsonNode registration = registration(key);
+    if (draft.isOfAFinishedSale()
+        || !List.of("pending", "approved").contains(status(registration))
+        || !status(api.get(Addresses.bidder(key.bidder()))).equals("approved")) {
+      return DROP;
+    }
+    boolean hasReachedSale = registration.path("house_status").asString("").equals("approved");
+    return hasReachedSale ? draft.approved() : new Verdict.Later(clock.millis() + LOOK_AGAIN_MS);
+  }
+
   /** Read each time, so that an opt-out or an erasure holds at once. It is "" for nowhere. */
   private String address(Notice.Key key) throws IOException {
-    JsonNode profile = api.get("/v1/bidders/" + Addresses.escape(key.bidder()) + "/profile");
+    JsonNode profile = api.get(Addresses.bidder(key.bidder()) + "/profile");
     if (key.channel() == Channel.TEXT) {
       return profile.path("text_notices").asBoolean(false)
           ? profile.path("telephone").asString("")

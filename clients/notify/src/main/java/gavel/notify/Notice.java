@@ -16,6 +16,11 @@ record Notice(Key key, String cause, String latest, long at, int attempts, @Null
     return key.kind == Kind.OUTBID;
   }
 
+  /** It is for an approval in the whole house, which is no event of the sale's. */
+  boolean isHouseApproval() {
+    return key.kind == Kind.APPROVED && cause.isEmpty();
+  }
+
   enum Channel {
     EMAIL,
     TEXT

@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 public final class Notifier implements AutoCloseable {
   private static final long DISPATCH_MS = 50;
   private static final long RETRY_MS = 500;
+  private static final long APPROVALS_MS = 2_000;
 
   /**
    * What it reads, keeps and sends through.
@@ -58,24 +59,31 @@ public final class Notifier implements AutoCloseable {
     }
     outbox = new Outbox(settings.data, settings.house, couriers.keySet(), settings.clock.millis());
     var judge = new Judge(settings.api, settings.clock, new Wording(settings));
-    var follower = new Follower(settings.api, outbox);
+    var approvals = new HouseApprovals(settings.api, outbox);
+    var follower = new Follower(settings.api, outbox, approvals);
     repeat("follow the feed", follower::readPage);
+    repeatIfReal(follower, "catch up", RETRY_MS, follower::catchUp);
+    repeatIfReal(follower, "follow the house's history", APPROVALS_MS, approvals::read);
     couriers.forEach(
         (channel, newCourier) -> {
           var dispatcher = new Dispatcher(channel, outbox, judge, settings.clock);
           dispatchers.add(dispatcher);
-          repeat(
-              "use the outbox",
-              () -> {
-                if (follower.isReal()) {
-                  dispatcher.dispatch();
-                }
-                Thread.sleep(DISPATCH_MS);
-              });
+          repeatIfReal(follower, "use the outbox", DISPATCH_MS, dispatcher::dispatch);
           for (int i = 0; i < settings.connections; i++) {
             Courier courier = newCourier.get();
             repeat("send", () -> dispatcher.carryOne(courier));
           }
+        });
+  }
+
+  private void repeatIfReal(Follower follower, String job, long restMs, Step step) {
+    repeat(
+        job,
+        () -> {
+          if (follower.isReal()) {
+            step.run();
+          }
+          Thread.sleep(restMs);
         });
   }
 

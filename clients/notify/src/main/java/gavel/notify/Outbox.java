@@ -31,6 +31,10 @@ final class Outbox implements AutoCloseable {
       CREATE TABLE IF NOT EXISTS feed (house TEXT, since INTEGER, cursor TEXT) STRICT;
       CREATE TABLE IF NOT EXISTS unapproved (sale TEXT, bidder TEXT,
         PRIMARY KEY (sale, bidder)) STRICT, WITHOUT ROWID;
+      CREATE INDEX IF NOT EXISTS unapproved_bidders ON unapproved (bidder);
+      CREATE TABLE IF NOT EXISTS house_approvals (bidder TEXT PRIMARY KEY, at INTEGER) STRICT;
+      CREATE TABLE IF NOT EXISTS aside (number INTEGER PRIMARY KEY, sale TEXT, event TEXT) STRICT;
+      CREATE INDEX IF NOT EXISTS sales_aside ON aside (sale, number);
       CREATE TABLE IF NOT EXISTS interests (sale TEXT, lot TEXT, bidder TEXT, how TEXT,
         PRIMARY KEY (sale, lot, bidder, how)) STRICT, WITHOUT ROWID;
       CREATE TABLE IF NOT EXISTS notices (sale TEXT, lot TEXT, bidder TEXT, kind TEXT, channel TEXT,
@@ -105,8 +109,51 @@ final class Outbox implements AutoCloseable {
     db.update("UPDATE feed SET cursor = ?", cursor);
   }
 
-  void noteUnapproved(String sale, String bidder) throws SQLException {
+  /** Keeps an event of a sale that cannot be read just now, behind any others of that sale. */
+  void putAside(String sale, String event) throws SQLException {
+    db.update("INSERT INTO aside (sale, event) VALUES (?, ?)", sale, event);
+  }
+
+  synchronized List<String> salesAside() throws SQLException {
+    return db.rows("SELECT DISTINCT sale FROM aside", row -> row.getString(1));
+  }
+
+  synchronized List<String> firstAside(String sale, int most) throws SQLException {
+    String sql = "SELECT event FROM aside WHERE sale = ? ORDER BY number LIMIT ?";
+    return db.rows(sql, row -> row.getString(1), sale, most);
+  }
+
+  void dropFirstAside(String sale, int count) throws SQLException {
+    String first = "SELECT number FROM aside WHERE sale = ? ORDER BY number LIMIT ?";
+    db.update("DELETE FROM aside WHERE number IN (" + first + ")", sale, count);
+  }
+
+  void forget(String sale) throws SQLException {
+    for (String table : List.of("unapproved", "interests", "notices", "told")) {
+      db.update("DELETE FROM " + table + " WHERE sale = ?", sale);
+    }
+  }
+
+  /** The house's approval has another feed, so it may have been read first. */
+  void noteUnapproved(String sale, String bidder, long at) throws SQLException {
     db.update("INSERT OR IGNORE INTO unapproved VALUES (?, ?)", sale, bidder);
+    String sql = "SELECT at FROM house_approvals WHERE bidder = ? AND at >= ?";
+    for (long approvedAt : db.rows(sql, row -> row.getLong(1), bidder, at)) {
+      add(sale, "", bidder, Kind.APPROVED, "", approvedAt, approvedAt);
+    }
+  }
+
+  /** One that has been noted before calls for nothing. */
+  void noteHouseApproval(String bidder, long at) throws SQLException {
+    String isNew =
+        "INSERT INTO house_approvals VALUES (?1, ?2)"
+            + " ON CONFLICT DO UPDATE SET at = ?2 WHERE at < ?2 RETURNING 1";
+    if (!db.rows(isNew, _ -> true, bidder, at).isEmpty()) {
+      String waits = "SELECT sale FROM unapproved WHERE bidder = ?";
+      for (String sale : db.rows(waits, row -> row.getString(1), bidder)) {
+        add(sale, "", bidder, Kind.APPROVED, "", at, at);
+      }
+    }
   }
 
   /** Returns whether they had been waiting, or declined. */
@@ -210,6 +257,9 @@ final class Outbox implements AutoCloseable {
         db.update(
             "INSERT OR REPLACE INTO told VALUES (?, ?, ?, ?, ?, ?, ?)",
             with(key, sent.gist(), now));
+        if (notice.isHouseApproval()) {
+          noteApproved(key.sale(), key.bidder());
+        }
         remove(notice);
       }
     }

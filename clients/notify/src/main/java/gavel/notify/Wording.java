@@ -53,6 +53,10 @@ final class Wording {
       return sale.path("visibility").asString("").equals("draft");
     }
 
+    boolean isOfAFinishedSale() {
+      return sale.path("lots").asLong(0) > 0 && sale.path("open_lots").asLong(0) == 0;
+    }
+
     Message approved() {
       String title = sale.path("title").asString("");
       return message(

@@ -40,7 +40,10 @@ class NoticesTest implements Api, Courier {
   private Instant now = Instant.parse("2030-03-17T18:00:00Z");
   private Handover handover = new Handover.Sent();
   private Outbox outbox;
+  private HouseApprovals approvals;
   private Follower follower;
+  private boolean saleIsDown;
+  private int failedReads;
   private Dispatcher dispatcher;
 
   @BeforeEach
@@ -49,7 +52,8 @@ class NoticesTest implements Api, Courier {
     var mailer = new Mailer(data.toUri(), null);
     var settings = new Notifier.Settings(this, "h", data, "", _ -> "", mailer, "", null, 1, clock);
     outbox = new Outbox(data, "h", Set.of(Channel.EMAIL), clock.millis());
-    follower = new Follower(this, outbox);
+    approvals = new HouseApprovals(this, outbox);
+    follower = new Follower(this, outbox, approvals);
     var judge = new Judge(this, clock, new Wording(settings));
     dispatcher = new Dispatcher(Channel.EMAIL, outbox, judge, clock);
     answers.put(SALE, "{'title':'Spring','currency':'GBP'}");
@@ -145,6 +149,135 @@ class NoticesTest implements Api, Courier {
     assertThat(waiting()).isEmpty();
   }
 
+  @Test
+  void aSaleThatCannotBeReadHoldsUpNoOtherSalesEventsAndLosesNoneOfItsOwn() throws Exception {
+    soldTo("ada");
+    saleIsDown = true;
+    happen(event("reoffered", "'reason':'Ben Lovelace rang'"), bid("ben", ""), otherSalesClose());
+    happen(event("closed", "'bidder':'ada'"));
+    follower.catchUp();
+    assertThat(send(1)).containsExactly("cy won");
+    assertThat(outbox.firstAside("s", 9)).hasSize(3).noneMatch(it -> it.contains("Lovelace"));
+
+    saleIsDown = false;
+    follower.catchUp();
+    assertThat(send(2)).containsExactlyInAnyOrder("ada won", "ben lost");
+    assertThat(outbox.salesAside()).isEmpty();
+  }
+
+  /** Each such read may hold a courier for seconds. */
+  @Test
+  void aSaleThatCannotBeReadIsNotTriedForEachOfItsNotices() throws Exception {
+    soldTo("ada");
+    happen(IntStream.range(0, 20).mapToObj(n -> bid("b" + n, "")).toArray(String[]::new));
+    happen(event("closed", "'bidder':'ada'"));
+    now = now.plusSeconds(1);
+    happen(otherSalesClose());
+    saleIsDown = true;
+    assertThat(send(22)).containsExactly("cy won");
+    assertThat(failedReads).isOne();
+
+    saleIsDown = false;
+    now = now.plusSeconds(1);
+    assertThat(send(21)).hasSize(21);
+  }
+
+  private String otherSalesClose() {
+    answers.put("/v1/sales/t/lots/1/entry", answers.get(LOT).replace("ada", "cy"));
+    return event("closed", "'bidder':'cy'").replace("'sale':'s'", "'sale':'t'");
+  }
+
+  @Test
+  void oneWatcherIsRemindedOfOnlySoManyLotsInADay() throws Exception {
+    int lots = ReminderLimit.LOTS_A_DAY + 5;
+    assertThat(remindersOf("ada", 0, lots)).hasSize(ReminderLimit.LOTS_A_DAY);
+    assertThat(remindersOf("ben", 0, 1)).hasSize(1);
+    now = now.plusSeconds(86_400);
+    assertThat(remindersOf("ada", lots, lots + 1)).hasSize(1);
+  }
+
+  private List<String> remindersOf(String bidder, int from, int to) throws Exception {
+    String end = "'ends_at':'" + now.plusSeconds(1000) + "'";
+    lotIs(end);
+    List<String> events = new ArrayList<>();
+    for (int lot = from; lot < to; lot++) {
+      answers.put(SALE + "/lots/" + lot + "/entry", answers.get(LOT));
+      String watch = event("watched", "'bidder':'" + bidder + "'," + end);
+      events.add(watch.replace("'lot':'1'", "'lot':'" + lot + "'"));
+    }
+    happen(events.toArray(String[]::new));
+    now = now.plusSeconds(200);
+    return send(to - from);
+  }
+
+  @Test
+  void aHousesApprovalIsToldOnceWhicheverFeedIsReadFirstButLiftsNoDecline() throws Exception {
+    happen(registers("ada", "pending"), registers("cy", "declined"));
+    houseApproves("ada", "ben", "cy");
+    happen(registers("ben", "pending"));
+    assertThat(send(3)).containsExactlyInAnyOrder("ada approved", "ben approved");
+
+    approvals.startOver();
+    approvals.read();
+    happen(registers("ada", "approved"));
+    assertThat(waiting()).isEmpty();
+    happen(registers("cy", "approved"));
+    assertThat(send(1)).containsExactly("cy approved");
+  }
+
+  @Test
+  void aHousesApprovalIsNoNewsInAFinishedSale() throws Exception {
+    answers.put(SALE, "{'title':'Last year','lots':3,'open_lots':0}");
+    happen(registers("ada", "pending"));
+    houseApproves("ada");
+    assertThat(send(1)).isEmpty();
+    assertThat(waiting()).isEmpty();
+  }
+
+  private String registers(String bidder, String status) {
+    answers.put(
+        SALE + "/bidders/" + bidder, "{'status':'" + status + "','house_status':'approved'}");
+    return event("bidder_changed", "'bidder':'" + bidder + "','code':'" + status + "'");
+  }
+
+  private void houseApproves(String... bidders) throws Exception {
+    List<String> changes = new ArrayList<>();
+    for (String bidder : bidders) {
+      answers.put("/v1/bidders/" + bidder, "{'status':'approved'}");
+      changes.add(
+          "{'type':'bidder_changed','status':'approved','bidder':'%s','at':'%s','revision':%d}"
+              .formatted(bidder, now, changes.size() + 1));
+    }
+    answers.put("/v1/house/history?after=0", "{'changes':" + changes + "}");
+    approvals.read();
+  }
+
+  @Test
+  void anAdjustmentTellsNoUnderbidderWhoLostBeforeTheNotifierFirstRan() throws Exception {
+    now = now.minusSeconds(60);
+    happen(bid("ada", ""), bid("ben", ""), bid("cy", ""), event("closed", "'bidder':'cy'"));
+    now = now.plusSeconds(60);
+    soldTo("ben");
+    happen(event("adjusted", "'bidder':'ben'"));
+    assertThat(send(waiting().size())).containsExactlyInAnyOrder("ben won", "cy lost");
+  }
+
+  @Test
+  void aWaitingBidThatThePriceHasPassedIsOutbid() throws Exception {
+    isOpen("ben");
+    happen(
+        event("bid_dropped", "'bidder':'ada','was_held':true,'code':'too_low'"),
+        event("bid_dropped", "'bidder':'cy','was_held':true,'code':'either_or'"));
+    now = now.plusSeconds(1);
+    assertThat(send(waiting().size())).containsExactly("ada outbid");
+  }
+
+  @Test
+  void aDeletedSaleIsForgotten() throws Exception {
+    happen(bid("ada", ""), event("sale_deleted", "'by':'staff'"));
+    assertThat(outbox.hasBid("s", "1", "ada")).isFalse();
+  }
+
   private void lotIs(String more) {
     answers.put(LOT, "{'lot':'1','title':'Jug','status':'open'," + more + "}");
   }
@@ -209,7 +342,11 @@ class NoticesTest implements Api, Courier {
   }
 
   @Override
-  public JsonNode get(String path) {
+  public JsonNode get(String path) throws IOException {
+    if (saleIsDown && path.startsWith(SALE)) {
+      failedReads++;
+      throw new IOException("no quorum");
+    }
     String profile = "{'email_notices':true,'email':'someone@home.example'}";
     String answer = path.endsWith("/profile") ? profile : answers.get(path);
     return answer == null ? MissingNode.getInstance() : json(answer);
