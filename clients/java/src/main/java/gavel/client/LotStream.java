@@ -299,14 +299,18 @@ public final class LotStream implements AutoCloseable {
           }
         }
         default -> {
-          if (message.path("code").asString("").equals("keys_unavailable")) {
+          int status = message.path("status").asInt(0);
+          // All else that this client sends names a sale, but for pings.
+          boolean isOfToken = token != null && id.sale().isEmpty();
+          if (message.path("code").asString("").equals("keys_unavailable")
+              || (isOfToken && status == 429)) {
             lots.endStandings();
             thread.schedule(() -> sendToken(connection), SIGN_IN_AGAIN.toMillis(), MILLISECONDS);
           }
           if (message.has("status")) {
-            lots.refused(connection, id, message.path("status").asInt());
+            lots.refused(connection, id, status);
           }
-          if (message.path("status").asInt(0) == 401) {
+          if (status == 401 || (isOfToken && (status == 400 || status == 403))) {
             lots.endStandings();
             listener.signedOut(message);
           } else {

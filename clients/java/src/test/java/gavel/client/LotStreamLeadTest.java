@@ -158,6 +158,27 @@ class LotStreamLeadTest extends LotStreamFixture {
   }
 
   @Test
+  void anyRefusalOfATokenIsASignOutButAWatchsIsNot() throws Exception {
+    signIn();
+    send(first, json("{'type':'error','status':400,'code':'invalid'}"));
+    send(first, json("{'type':'error','status':403,'code':'forbidden'}"));
+    send(first, json("{'type':'error','status':400,'code':'bad_watch','sale':'t'}"));
+    assertThat(heard.take()).isEqualTo("bad_watch");
+    assertThat(nextToken(first)).isEqualTo("renewed after invalid");
+    assertThat(nextToken(first)).isEqualTo("renewed after forbidden");
+  }
+
+  @Test
+  void aTokenThatThereWasNoRoomForIsSentAgain() throws Exception {
+    signIn();
+    send(first, json("{'type':'error','status':429,'code':'rate_limited'}"));
+    assertThat(heard.take()).isEqualTo("rate_limited");
+    thread.advance(Duration.ofSeconds(1));
+    stream.signIn("next");
+    assertThat(nextToken(first)).isEqualTo("token");
+  }
+
+  @Test
   void reportsOnceALeadThatWasLostWhileSignedOut() throws Exception {
     String standing =
         "{'type':'standing','sale':'s','lot':'1','version':%d,'bidder':'a','leads':%b}";
