@@ -39,7 +39,13 @@ import java.io.IOException;
 import java.net.URI;
 import java.text.ParseException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -53,6 +59,7 @@ public final class CodeFlow {
   private static final Logger log = LoggerFactory.getLogger(CodeFlow.class);
 
   private static final int TIMEOUT_MILLIS = 2_500;
+  private static final int DEADLINE_MILLIS = 3 * TIMEOUT_MILLIS;
   private static final Duration SETTINGS_LIFE = Duration.ofMinutes(5);
 
   /** The token's dates are judged when it is used, by the cluster's clock and not this one. */
@@ -102,7 +109,7 @@ public final class CodeFlow {
           .prompt(afresh ? new Prompt(Prompt.Type.LOGIN) : null)
           .build()
           .toURI();
-    } catch (IOException | GeneralException e) {
+    } catch (IOException e) {
       throw unavailable(e);
     }
   }
@@ -115,6 +122,9 @@ public final class CodeFlow {
     try {
       OIDCTokens tokens = exchange(attempt, code);
       JWTClaimsSet claims = tokens.getIDToken().getJWTClaimsSet();
+      if (claims == null) {
+        throw new IOException("its ID token is encrypted; turn that off for Gavel's client");
+      }
       new IDTokenClaimsVerifier(
               issuer, client, new Nonce(attempt.derive("nonce")), ANY_SKEW_SECONDS)
           .verify(claims, null);
@@ -156,7 +166,7 @@ public final class CodeFlow {
   }
 
   /** The code is spent by now, and a person can type their own name, so a failure here is none. */
-  private UserInfo about(OIDCTokens tokens, UserInfo inToken) throws IOException, GeneralException {
+  private UserInfo about(OIDCTokens tokens, UserInfo inToken) throws IOException {
     URI endpoint = settings().getUserInfoEndpointURI();
     if (endpoint == null || (inToken.getName() != null && inToken.getEmailAddress() != null)) {
       return inToken;
@@ -175,12 +185,12 @@ public final class CodeFlow {
     return inToken;
   }
 
-  private OIDCProviderMetadata settings() throws IOException, GeneralException {
+  private OIDCProviderMetadata settings() throws IOException {
     Discovered known = discovered;
     if (known != null && nanos.getAsLong() - known.at < SETTINGS_LIFE.toNanos()) {
       return known.settings;
     }
-    var read = OIDCProviderMetadata.resolve(issuer, TIMEOUT_MILLIS, TIMEOUT_MILLIS);
+    var read = inTime(() -> OIDCProviderMetadata.resolve(issuer, TIMEOUT_MILLIS, TIMEOUT_MILLIS));
     try {
       IdentityProvider.requireSecure("its sign-in page", read.getAuthorizationEndpointURI());
       IdentityProvider.requireSecure("its tokens", read.getTokenEndpointURI());
@@ -203,7 +213,24 @@ public final class CodeFlow {
     http.setConnectTimeout(TIMEOUT_MILLIS);
     http.setReadTimeout(TIMEOUT_MILLIS);
     http.setFollowRedirects(false);
-    return http.send();
+    return inTime(http::send);
+  }
+
+  /**
+   * The library times each read alone, so an answer that trickles would keep its thread for good.
+   * Interrupting a virtual thread closes its socket.
+   */
+  private static <T> T inTime(Callable<T> call) throws IOException {
+    try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      return threads.invokeAny(List.of(call), DEADLINE_MILLIS, TimeUnit.MILLISECONDS);
+    } catch (ExecutionException e) {
+      throw new IOException(e.getCause());
+    } catch (TimeoutException e) {
+      throw new IOException("it gave no whole answer in " + DEADLINE_MILLIS + " ms", e);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new IOException(e);
+    }
   }
 
   private static Problem failed(String why) {

@@ -21,9 +21,12 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 /** What a sound provider never does. The pages' tests sign in at a real one. */
 class CodeFlowApiTest extends ApiFixture {
@@ -151,6 +154,37 @@ class CodeFlowApiTest extends ApiFixture {
     finish(begun, DEVICE).is(200, "name=");
     answers.put("/me", "{'sub':'eve','name':'Eve'}");
     finish(begun, DEVICE).is(200, "name=");
+  }
+
+  @Test
+  void anEncryptedTokenIsTheProvidersFault() throws Exception {
+    AuthenticationRequest begun = begin();
+    String token = part("{'alg':'RSA-OAEP-256','enc':'A128GCM'}") + ".AAAA.AAAA.AAAA.AAAA";
+    answers.put("/token", "{'access_token':'a','token_type':'Bearer','id_token':'" + token + "'}");
+    finish(begun, DEVICE).is(503, "code=provider_unavailable");
+  }
+
+  @Test
+  @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void aProviderWhoseAnswerNeverEndsIsHungUpOn() throws Exception {
+    AuthenticationRequest begun = begin();
+    var hungUp = new CountDownLatch(1);
+    provider.createContext(
+        "/token",
+        exchange -> {
+          exchange.sendResponseHeaders(200, 0);
+          try (var body = exchange.getResponseBody()) {
+            while (true) {
+              body.write(' ');
+              body.flush();
+              LockSupport.parkNanos(100_000_000);
+            }
+          } finally {
+            hungUp.countDown();
+          }
+        });
+    finish(begun, DEVICE).is(503, "code=provider_unavailable");
+    hungUp.await();
   }
 
   @Test
