@@ -25,6 +25,8 @@ record FileName(String folder, String stem, boolean isPicture) {
   private static final Pattern NUMBERED =
       Pattern.compile("(?s)(.*[^ _.-])(?:[ _.-]{1,3}([0-9]{1,6}|[a-zA-Z])| ?\\(([0-9]{1,6})\\))");
 
+  private static final Pattern LETTERED = Pattern.compile("(?s)(.*[0-9])[ .-]{1,3}([a-zA-Z])");
+
   private static final int FIRST_LETTER = 1_000_000;
 
   static FileName of(String name) {
@@ -60,6 +62,12 @@ record FileName(String folder, String stem, boolean isPicture) {
   @Nullable String beforeNumber() {
     Matcher parts = NUMBERED.matcher(stem);
     return parts.matches() ? parts.group(1) : null;
+  }
+
+  /** 27-A may be lot 27A, as well as a photograph of lot 27. An underscore says the latter. */
+  @Nullable String withLetterJoined() {
+    Matcher parts = LETTERED.matcher(stem);
+    return parts.matches() ? parts.group(1) + parts.group(2) : null;
   }
 
   private int position() {

@@ -199,7 +199,8 @@ public final class Matching {
   }
 
   private static Stream<String> numbersIn(FileName file) {
-    return Stream.concat(Stream.of(file.stem()), Stream.ofNullable(file.beforeNumber()))
+    return Stream.of(file.stem(), file.beforeNumber(), file.withLetterJoined())
+        .flatMap(Stream::ofNullable)
         .flatMap(number -> Stream.of(number, LOT_WORD.matcher(number).replaceFirst("")));
   }
 

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import javax.imageio.ImageIO;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -116,6 +117,32 @@ class PhotographsApiTest extends ApiFixture {
         .zipSatisfy(
             List.of("could be for", "lot 1-2 or 1", "same name", "same name", "export it"),
             (reason, words) -> assertThat(reason).contains(words));
+  }
+
+  @Test
+  void aLetterAfterADashMayBeAnotherLots() {
+    lots("27", "27A");
+    match("27-A.jpg", "27-B.jpg", "27_a.jpg")
+        .is(200, "lots/0/lot=27", "lots/0/names=[\"27_a.jpg\",\"27-B.jpg\"]", "lots/1=")
+        .is(200, "unmatched/0/name=27-A.jpg");
+  }
+
+  @Test
+  @Tag("known-limit")
+  void anAddressWorksForAnyoneInADraftAndAfterItsDeletion() throws IOException {
+    String draft = "/v1/sales/d";
+    put(draft, admin, "{'title':'T','currency':'GBP','kind':'live','visibility':'draft'}").is(201);
+    put(draft + "/lots/1", admin, "{'title':'Vase','opening':100}").is(201);
+    for (String size : List.of("large", "medium", "small")) {
+      String path = draft + "/photographs/" + hash("vase") + "/" + size + ".jpg";
+      send("POST", path, admin, jpeg(8)).is(201);
+    }
+    String body = "{'photographs':[{'name':'1.jpg','sha256':'%s'}]}".formatted(hash("vase"));
+    String address =
+        post(draft + "/lots/1/photographs", admin, body).json().at("/images/0").asString();
+    assertThat(get(address, NOBODY).status()).isEqualTo(200);
+    send("DELETE", draft, admin, "").is(200);
+    assertThat(get(address, NOBODY).status()).isEqualTo(200);
   }
 
   @Test
