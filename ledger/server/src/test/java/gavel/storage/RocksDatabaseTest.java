@@ -1,5 +1,6 @@
 package gavel.storage;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.ledger.disk.DamagedDiskException;
@@ -17,6 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntConsumer;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.rocksdb.Env;
@@ -49,6 +51,24 @@ class RocksDatabaseTest {
         }
         assertThat(folder.toFile().list((_, name) -> name.endsWith(".sst"))).hasSize(FLUSHES);
       }
+    }
+  }
+
+  @Test
+  @Tag("known-limit")
+  void anErasedNameStaysInAQuietDatabasesFiles() throws Exception {
+    RocksDatabase.loadLibrary();
+    var durable = new Semaphore(0);
+    try (var database = new RocksDatabase(folder, Runnable::run, Throwable::printStackTrace)) {
+      for (String name : List.of("Quillfeather", "-")) {
+        var pair = Map.entry(new byte[1], name.getBytes(ISO_8859_1));
+        database.write(List.of(new Database.Changes(1, List.of(pair))), true, durable::release);
+        durable.acquire();
+      }
+    }
+    try (var files = Files.newDirectoryStream(folder, "*.sst")) {
+      assertThat(files)
+          .anySatisfy(file -> assertThat(file).content(ISO_8859_1).contains("Quillfeather"));
     }
   }
 

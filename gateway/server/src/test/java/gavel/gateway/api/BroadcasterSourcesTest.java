@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.protocol.directory.BroadcasterPool;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 class BroadcasterSourcesTest {
@@ -13,6 +14,12 @@ class BroadcasterSourcesTest {
     var pool = BroadcasterPool.newBuilder().setMadeAt(++madeAt);
     IntStream.range(0, count).forEach(it -> pool.addMembersBuilder().setUrl(before + it + after));
     return BroadcasterSources.of(pool.build());
+  }
+
+  @Test
+  @Tag("known-limit")
+  void aLargePoolInACloudsDomainAllowsThatCloudsOtherHosts() {
+    assertThat(sources(33, "https://vm", ".cloud.example")).isEqualTo(" wss://*.cloud.example");
   }
 
   @Test
