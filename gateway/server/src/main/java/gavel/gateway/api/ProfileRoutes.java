@@ -40,6 +40,19 @@ final class ProfileRoutes {
     call.fetch(query.build(), outcome -> call.step(() -> call.reply(read(outcome))));
   }
 
+  /** Whether a bidder has ever saved one, for the gateway's own use. */
+  static void exists(ApiCall call, String house, String bidder, Consumer<Boolean> next) {
+    Query query =
+        Query.newBuilder()
+            .setActor(new Caller(house, bidder, Role.BIDDER, null, 0, Lineage.UNDATED).actor())
+            .setSale(ProfilePlaces.of(house))
+            .setKind(Query.Kind.PROFILE)
+            .build();
+    call.fetch(
+        query,
+        outcome -> call.step(() -> next.accept(found(outcome).getProfile().getRevision() > 0)));
+  }
+
   /** Until the first is saved they have no place, and then the result is empty. */
   private static Result found(Outcome<ByteString> outcome) {
     if (outcome instanceof Outcome.Failed<ByteString>(Failure why) && why != Failure.NO_SUCH_SALE) {

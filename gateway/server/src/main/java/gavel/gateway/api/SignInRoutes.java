@@ -17,6 +17,7 @@ import io.netty.handler.codec.http.FullHttpResponse;
 import java.net.URI;
 import java.util.Locale;
 import java.util.UUID;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /** How a stranger signs in: at the house's provider, or by a link that is emailed to them. */
@@ -132,16 +133,38 @@ final class SignInRoutes {
                   revocations.lineageOfBidder(sale.getHouse(), bidder),
                   address);
           String signed = SignInLink.sign(link.unsigned(), call.lane().config().tokenSecrets());
-          replyOffLane(
-              call,
-              sale.getHouse(),
-              () -> {
-                links.send(address, sale.getTerms().getTitle(), page + "link=" + signed);
-                return Responses.ok(
-                    out -> out.number("expires_in_s", MailedLinks.LIFE.toSeconds()));
-              });
+          deliver(call, links, sale, address, page + "link=" + signed);
         };
     revocations.catchUp(call.lane().loop(), () -> call.step(send));
+  }
+
+  /** A stranger may have used up what a mailbox's tags share, which must not shut a bidder out. */
+  private static void deliver(
+      ApiCall call, MailedLinks links, SaleView sale, String address, String url) {
+    String title = sale.getTerms().getTitle();
+    var threads = call.lane().signIns().threadsOf(sale.getHouse());
+    Runnable answer =
+        () ->
+            call.reply(
+                Responses.ok(out -> out.number("expires_in_s", MailedLinks.LIFE.toSeconds())));
+    Consumer<Boolean> ifAccount =
+        exists -> {
+          // The answer does not wait for this, or its time would tell who has an account.
+          if (exists) {
+            threads.submit(call.sender(), () -> links.sendToAccount(address, title, url));
+          }
+          answer.run();
+        };
+    call.offLane(
+        threads,
+        () -> links.send(address, title, url),
+        isSettled -> {
+          if (isSettled) {
+            answer.run();
+          } else {
+            ProfileRoutes.exists(call, sale.getHouse(), links.bidderAt(address), ifAccount);
+          }
+        });
   }
 
   private static String origin(Fields fields) {

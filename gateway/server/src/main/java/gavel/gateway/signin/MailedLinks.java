@@ -82,14 +82,38 @@ public final class MailedLinks {
   }
 
   /**
-   * Waits for the mail server. It says nothing of a mailbox that has had its share, or that the
-   * server does not know. A link that may have gone counts as sent.
+   * Tags share one allowance, apart from the bare address, whose owner they could else shut out.
    */
-  public void send(String address, String saleTitle, String url) {
-    // Tags share one allowance, apart from the bare address, whose owner they could else shut out.
-    String mailbox = address.replaceFirst("\\+[^@]*@", "+@");
+  private static String mailboxOf(String address) {
+    return address.replaceFirst("\\+[^@]*@", "+@");
+  }
+
+  /**
+   * Waits for the mail server. It says nothing of a mailbox that the server does not know. A link
+   * that may have gone counts as sent.
+   *
+   * @return false if it was withheld, and other tags of the mailbox may be why
+   */
+  public boolean send(String address, String saleTitle, String url) {
+    String mailbox = mailboxOf(address);
+    return sendWithin(mailbox, address, saleTitle, url) || mailbox.equals(address);
+  }
+
+  /**
+   * For a tagged address that has an account, and so an allowance of its own besides. Only the
+   * mailbox's owner can make one.
+   */
+  public void sendToAccount(String address, String saleTitle, String url) {
+    try {
+      sendWithin(address, address, saleTitle, url);
+    } catch (Problem _) {
+      // It is in the log, and the requester has had their answer.
+    }
+  }
+
+  private boolean sendWithin(String mailbox, String address, String saleTitle, String url) {
     if (!mailboxes.take(mailbox)) {
-      return;
+      return false;
     }
     String text =
         """
@@ -110,6 +134,7 @@ public final class MailedLinks {
         case Handover.Unconfirmed(String cause) ->
             log.warn("The mail server did not confirm a sign-in link for {}: {}", house, cause);
       }
+      return true;
     } catch (IOException e) {
       mailboxes.giveBack(mailbox);
       log.warn("Cannot send a sign-in link for {}: {}", house, e.toString());

@@ -3,7 +3,9 @@ package gavel.gateway.api;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.gateway.admission.Client;
+import gavel.gateway.admission.Workers;
 import gavel.gateway.config.HouseSignIn;
+import gavel.gateway.signin.SignIns;
 import gavel.mail.Mailer;
 import gavel.protocol.directory.Revocation;
 import jakarta.mail.MessagingException;
@@ -15,6 +17,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -138,6 +141,29 @@ class EmailedLinkApiTest extends ApiFixture {
     ask(ADA).is(200);
     ask(ADA).is(200);
     assertThat(mailed()).hasSize(1);
+  }
+
+  @Test
+  void aStrangersTagsDoNotShutOutABidderWhoUsesOne() throws Exception {
+    String tagged = "ada+auctions@home.example";
+    put("/v1/my/profile", signIn(tagged), "{'name':'Ada'}").is(200);
+    for (int i = 0; i < 10; i++) {
+      ask("ada+" + i + "@home.example").is(200);
+    }
+    assertThat(mailed()).hasSize(2);
+    for (int i = 0; i < 10; i++) {
+      ask(tagged).is(200, "expires_in_s=1800");
+    }
+    assertThat(mailed()).hasSize(3);
+  }
+
+  /** So anyone who has the program can work it out from a guess at the address. */
+  @Test
+  @Tag("known-limit")
+  void anIdFollowsFromTheHouseAndTheAddressAlone() throws Exception {
+    var outsider = new SignIns(signIns, _ -> new Workers(Runnable::run, 1, 1), () -> 0);
+    assertThat(idOf(signIn(ADA)))
+        .isEqualTo(outsider.mailedLinks("h", "https://bid.example").bidderAt(ADA));
   }
 
   @Test
