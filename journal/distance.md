@@ -57,7 +57,7 @@ Turning later would risk the lease when a path has really broken. So a long link
 A far peer's fall of 20 ms to 1 s is now believed only once it has lasted for 1 s.
 
 **A slow commit** needs both followers' packets to be lost at once, and the nearer one's twice. A bid that takes so long [extends its lot](bugs/lot-ends-before-price-is-seen.md), so that rivals can answer.
-Allowing for distance there would take that from them, so it stays. With 48 fresh seeds added, **ends move in 0 of 96 sales at home, and in 8 of 96 with replicas in three regions,** each for this cause. So the aim of none is missed for such a shard, and `DistanceTest` does not hold for every seed there.
+Allowing for distance there would take that from them, so it stayed [until 0.8.0](bugs/far-quorums-commits-moved-ends.md). With 48 fresh seeds added, **ends move in 0 of 96 sales at home, and in 8 of 96 with replicas in three regions,** each for this cause. So the aim of none is missed for such a shard, and `DistanceTest` does not hold for every seed there.
 All of those bids reached the owner too late for any rival to answer, so the rule could have passed them over. That would have mended the test and not the case, since a bid from a second earlier meets the same losses.
 
 ## Late closes

@@ -181,7 +181,7 @@ final class PeerMessages {
         replicas.diskHealth().heard(peer, message.getPeerHeartbeat());
         distances.heard(peer, message.getPeerHeartbeat());
         long silence =
-            wallClocks.heard(peer, message.getPeerHeartbeat().getWallTime(), distances.isFar(peer));
+            wallClocks.heard(peer, message.getPeerHeartbeat().getWallTime(), distances.to(peer));
         if (!isWarmingUpAside(peer, message.getPeerHeartbeat().getCold())) {
           stalled(silence - Deadlines.PEER_HEARTBEAT);
         }

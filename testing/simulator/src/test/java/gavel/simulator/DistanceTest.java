@@ -31,6 +31,7 @@ class DistanceTest {
     "lon nyc hkg, 0, 1",
     "lon nyc hkg, 0.01, 1",
     "lon nyc hkg, 0.01, 9",
+    "lon nyc hkg, 0.01, 20",
     "lon nyc hkg, 0.01, 32"
   })
   void distanceCostsNoErrorLeaseOwnerOrEnd(String replicas, double loss, long seed) {
@@ -54,6 +55,33 @@ class DistanceTest {
     assertThat(sale.tokens()).isEqualTo(tokens);
     assertThat(sale.moved()).isEmpty();
     assertThat(inTime).hasSize(30).allMatch(Result::hasReceipt);
+  }
+
+  /** A commit takes 200 ms to Hong Kong and back, and its busy disk adds 350. */
+  @Test
+  void withARegionDownLateBidsMoveNoEndThoughCommitsTakeHalfASecond() {
+    var sale = new WorldSale(1, Geography.REGIONS, 20);
+    var _ = new RegionFaults(sale.cluster).lose(NEW_YORK);
+    sale.world.run(10_000);
+    sale.planAsMoved();
+    sale.cluster.machines.getLast().disk.delay(350);
+    sale.ends.forEach(
+        (lot, end) -> {
+          if (end > sale.world.time() + 1000) {
+            sale.at(end - 300, () -> sale.bid(LONDON, lot, _ -> {}));
+          }
+        });
+    sale.runToTheEnd();
+    assertThat(sale.moved()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void oneSlowClockMakesNoCloseLate(int ledger) {
+    var sale = new WorldSale(1, Geography.REGIONS, 8);
+    sale.cluster.machines.get(ledger).clockStep = -60_000;
+    sale.runToTheEnd();
+    assertThat(sale.lateness()).allMatch(late -> late <= 350);
   }
 
   @Test
@@ -80,7 +108,6 @@ class DistanceTest {
     assertThat(sale.lateness()).allMatch(late -> late <= Geography.LONGEST_MILLIS + 100);
   }
 
-  /** The shard's time is 40 ms behind, since it goes by a clock in New York. */
   @Test
   void aQuorumAcrossRegionsCostsAReceiptOneCommitAndACloseTwo() {
     long commit = 100;
@@ -91,7 +118,7 @@ class DistanceTest {
         .filteredOn(it -> it.region().equals(LONDON))
         .allMatch(it -> it.answeredAt() - it.sentAt() <= commit + 10);
     long watermark = Geography.LONGEST_MILLIS - Deadlines.SLACK + 30;
-    assertThat(sale.lateness()).allMatch(late -> late <= 40 + watermark + 2 * commit);
+    assertThat(sale.lateness()).allMatch(late -> late <= watermark + 2 * commit);
   }
 
   @Test

@@ -123,6 +123,11 @@ final class WorldSale {
     world.run(ends.size() * 1037L + 6000);
   }
 
+  /** Takes the present ends for the planned ones. */
+  void planAsMoved() {
+    ends.replaceAll((lot, _) -> Objects.requireNonNull(evidence.newestView(lot)).getEndsAt());
+  }
+
   List<Lot> moved() {
     return ends.entrySet().stream()
         .filter(

@@ -1,6 +1,7 @@
 package gavel.ledger.clocks;
 
 import gavel.ports.Deadlines;
+import gavel.ports.Distance;
 import gavel.ports.Loop;
 import gavel.protocol.wire.Watermark;
 import java.util.Collection;
@@ -39,20 +40,22 @@ public final class WallClocks {
   }
 
   /**
-   * Takes a reading. Delay makes a peer's clock look slow, which can only make closes late. But a
-   * shard's clock would run slow for a lost packet and then step, which can move an end. So a far
-   * peer's sudden small fall is believed only once it has lasted.
+   * Takes a reading, and allows for its usual journey. More delay makes a peer's clock look slow,
+   * which can only make closes late. But a shard's clock would run slow for a lost packet and then
+   * step, which can move an end. So a far peer's sudden small fall is believed only once it has
+   * lasted.
    *
    * @return the time since that peer's last reading, or 0
    */
-  public long heard(String peer, long wallMillis, boolean isFar) {
+  public long heard(String peer, long wallMillis, Distance distance) {
     long now = loop.millis();
-    Reading last = peers.put(peer, new Reading(wallMillis - now, now, now));
+    long offset = wallMillis + distance.millis() / 2 - now;
+    Reading last = peers.put(peer, new Reading(offset, now, now));
     if (last == null) {
       return 0;
     }
-    long fall = last.offset() - (wallMillis - now);
-    if (isFar
+    long fall = last.offset() - offset;
+    if (distance.isFar()
         && fall > JITTER_MILLIS
         && fall < Deadlines.STALE
         && now - last.takenAt() < Deadlines.STALE) {

@@ -5,6 +5,7 @@ import gavel.auction.AuctionMachine;
 import gavel.auction.bidding.FlatBids;
 import gavel.ledger.clocks.ShardClock;
 import gavel.ledger.proposing.CommandQueue;
+import gavel.ledger.proposing.Proposer;
 import gavel.ports.Deadlines;
 import gavel.protocol.auction.Receipt;
 import java.util.LinkedHashMap;
@@ -17,7 +18,7 @@ import java.util.SequencedMap;
  * keep it open.
  */
 public final class SlowNews {
-  /** Sound disks and followers take a small part of this. */
+  /** Sound disks and followers take a small part of this. A far quorum is allowed more. */
   public static final long SLOW_COMMIT_MILLIS = 500;
 
   /** A price is remembered for this long after the end that it was bid against. */
@@ -29,9 +30,11 @@ public final class SlowNews {
   private final SequencedMap<Lot, Receipt> lastSlow = new LinkedHashMap<>();
 
   private final Finality finality;
+  private final Proposer proposer;
   private final ShardClock clock;
 
-  public SlowNews(Finality finality, ShardClock clock) {
+  public SlowNews(Finality finality, Proposer proposer, ShardClock clock) {
+    this.proposer = proposer;
     this.finality = finality;
     this.clock = clock;
   }
@@ -43,13 +46,14 @@ public final class SlowNews {
    */
   public void applied(
       List<CommandQueue.Waiting> commands, List<ByteString> results, long proposedAt, long now) {
-    boolean slow = now - proposedAt >= SLOW_COMMIT_MILLIS;
+    long allowed = proposer.distanceToQuorum().lag();
+    boolean slow = now - proposedAt >= SLOW_COMMIT_MILLIS + allowed;
     if (slow) {
       finality.strained();
     }
     for (int i = 0; i < results.size(); i++) {
       long age = now - commands.get(i).readAt();
-      if (slow || (age >= Deadlines.SILENCE && !commands.get(i).sender().barred())) {
+      if (slow || (age >= Deadlines.SILENCE + allowed && !commands.get(i).sender().barred())) {
         Receipt receipt = FlatBids.result(commands.get(i).command(), results.get(i)).getReceipt();
         if (isFreshOnAnEndingLot(receipt, age) && hasANewPrice(receipt)) {
           finality.oweShortGap(receipt.getSale());

@@ -67,8 +67,8 @@ public final class PeerDistances {
         : new Distance(heard[Math.min(voters.size() / 2, heard.length - 1)]);
   }
 
-  public boolean isFar(String node) {
-    return millisTo(node) > 0;
+  public Distance to(String node) {
+    return new Distance(millisTo(node));
   }
 
   private boolean answers(String node) {

@@ -90,7 +90,7 @@ public final class AuctionOwner implements Owner {
     outOfRoom = new HousesOutOfRoom(proposer, auction);
     revivalBudget = new RevivalBudget(replica, auction, services);
     revivals = new Revivals(proposer, auction.past(), revivalBudget, loop);
-    slowNews = new SlowNews(finality, replica.clock());
+    slowNews = new SlowNews(finality, proposer, replica.clock());
     hammers = new HammerQueue(finality, proposer.queue(), loop);
     closer = new Closer(proposer, auction, finality, replica.clock(), loop, closedLate);
     overdueClose = new OverdueClose(proposer.shard(), auction, finality, replica.clock(), loop);

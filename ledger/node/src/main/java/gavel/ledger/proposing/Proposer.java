@@ -110,6 +110,10 @@ public final class Proposer {
     quorum = distance;
   }
 
+  public Distance distanceToQuorum() {
+    return quorum;
+  }
+
   /** Asks for a turn. */
   public void wake() {
     wake.run();

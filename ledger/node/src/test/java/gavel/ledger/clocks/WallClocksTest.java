@@ -3,6 +3,7 @@ package gavel.ledger.clocks;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.ledger.StillLoop;
+import gavel.ports.Distance;
 import gavel.protocol.wire.Watermark;
 import java.util.List;
 import java.util.OptionalLong;
@@ -18,12 +19,12 @@ class WallClocksTest {
   @Test
   void aWebhooksTimeFollowsNeitherOneWrongClockNorAShardThatIsAhead() {
     long now = 100 * HOUR;
-    clocks.heard("a", now, false);
+    clocks.heard("a", now, Distance.NONE);
 
-    clocks.heard("b", now - HOUR, false);
+    clocks.heard("b", now - HOUR, Distance.NONE);
     assertThat(clocks.median(VOTERS, now)).isEqualTo(now);
 
-    clocks.heard("c", now, false);
+    clocks.heard("c", now, Distance.NONE);
     assertThat(clocks.median(VOTERS, now + HOUR)).isEqualTo(now);
   }
 
@@ -40,7 +41,7 @@ class WallClocksTest {
 
   private long farOffsetAfter(long millis, long offset) {
     loop.millis += millis;
-    clocks.heard("a", loop.millis + offset, true);
+    clocks.heard("a", loop.millis + offset - 140, new Distance(280));
     return clocks.offsets(VOTERS)[0];
   }
 
