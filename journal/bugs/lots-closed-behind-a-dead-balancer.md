@@ -18,7 +18,7 @@ When they return it joins as after failing `/readyz`, and the time is given back
 **What remains.** In each of these a gateway receives exactly what it would in a quiet sale behind a sound balancer, where lots must close:
 
 - The first 3 s of a failure, with the bundled HAProxy settings.
-- A balancer that goes on checking and passes no clients, or one whose checks another makes, as Kubernetes does.
+- A balancer that goes on checking and passes no clients, or one whose checks another makes, as Kubernetes does. That is now noticed [if it had bidders](../lost-bidders.md).
 - One that takes over a minute to use a new gateway, or longer than the drain time to take one back.
 
 Likewise, a request that bypasses a balancer cannot be told from one that came through it, unless `--balancer` names it.

@@ -78,7 +78,7 @@ final class Lane implements CheckPort.Checks {
     this.wayIn = wayIn;
     entrance =
         new Entrance(api.tokens(), Streams.PATH, Api::isForAPage, HttpConnection::isSmallBid);
-    wayIn.add(api);
+    wayIn.add(api, streams.signs);
     streams.onBidder(peer -> wayIn.visitedFrom(peer, () -> true));
     requests = new RatedRequests(api, limits, metrics);
     api.router().onLeaseLost(streams::leaseLost);

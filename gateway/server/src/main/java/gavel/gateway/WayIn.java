@@ -1,7 +1,9 @@
 package gavel.gateway;
 
+import gavel.gateway.admission.Client;
 import gavel.gateway.api.Api;
 import gavel.gateway.config.Balancer;
+import gavel.gateway.wire.StreamSigns;
 import gavel.ports.Loop;
 import gavel.routing.Router;
 import java.net.InetSocketAddress;
@@ -22,6 +24,7 @@ import org.slf4j.LoggerFactory;
 final class WayIn {
   private static final Logger log = LoggerFactory.getLogger(WayIn.class);
   private static final long REVIEW_MILLIS = 100;
+  private static final long EXAMINE_MILLIS = 250;
 
   /** A balancer may have dropped a gateway that was not ready for so many reviews in a row. */
   private static final int NOTICED_REVIEWS = 10;
@@ -40,6 +43,10 @@ final class WayIn {
   private final AtomicReference<Stage> stage = new AtomicReference<>(Stage.JOINING);
   private final List<Api.Lane> lanes = new CopyOnWriteArrayList<>();
   private final Balancer balancer;
+  private final LostBidders lostBidders = new LostBidders();
+
+  /** Whether any client has sent a request since the last review. */
+  private final AtomicBoolean asked = new AtomicBoolean();
 
   // The requests since the last review, which are noted only while the balancer is down.
   private final AtomicBoolean visited = new AtomicBoolean();
@@ -49,6 +56,7 @@ final class WayIn {
   private final BalancerChecks checks = new BalancerChecks();
   private long opensAt = Long.MAX_VALUE;
   private int failedReviews;
+  private boolean biddersAreShutOut;
   private boolean wasOpen;
   private boolean wasChecked;
   private boolean warnedUnchecked;
@@ -58,13 +66,33 @@ final class WayIn {
   }
 
   /** Call on the lane's loop, before its router has spoken. */
-  void add(Api.Lane lane) {
+  void add(Api.Lane lane, StreamSigns signs) {
     lanes.add(lane);
     report(lane);
+    if (balancer.joining().isZero()) {
+      return;
+    }
+    Loop loop = lane.loop();
+    signs.tell(
+        new StreamSigns.Listener() {
+          @Override
+          public void heard(long ago) {
+            lostBidders.heard(loop.millis() - ago);
+          }
+
+          @Override
+          public void lost(Client network, long ago) {
+            lostBidders.lost(network, loop.millis() - ago);
+          }
+        });
+    loop.every(EXAMINE_MILLIS, signs::examine);
   }
 
   /** Call on a client's request, or on a sign-in on a stream. */
   void visitedFrom(InetSocketAddress peer, BooleanSupplier isBidder) {
+    if (!asked.get()) {
+      asked.set(true);
+    }
     if (balancerIsDown) {
       if (showsAWayIn(peer, isBidder)) {
         visited.set(true);
@@ -124,7 +152,8 @@ final class WayIn {
     long now = lane.loop().millis();
     Router router = lane.router();
     reviewBalancer(now);
-    if (balancerIsDown) {
+    reviewBidders(now);
+    if (balancerIsDown || biddersAreShutOut) {
       shut();
     } else if (router.reachesItsCell() && !router.leases().areMostLost()) {
       failedReviews = 0;
@@ -151,6 +180,17 @@ final class WayIn {
       log.warn("The balancer's checks have stopped. No lot closes unless another gateway has them");
     }
     balancerIsDown = checks.haveStopped(now);
+  }
+
+  private void reviewBidders(long now) {
+    if (asked.getAndSet(false)) {
+      lostBidders.heard(now);
+    }
+    boolean wereShutOut = biddersAreShutOut;
+    biddersAreShutOut = lostBidders.areShutOut(now);
+    if (biddersAreShutOut && !wereShutOut) {
+      log.warn("Every client was lost at once. No lot closes unless another gateway has clients");
+    }
   }
 
   private void shut() {

@@ -12,6 +12,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -201,7 +202,69 @@ class WayInTest extends GatewayFixture {
     owner.watermark();
   }
 
-  /** An open bug: a failed balancer that makes no checks looks like a sale that is quiet. */
+  @Test
+  void oneWhoseBiddersAreAllCutOffCountsAgainOnlyWhenAClientReturns() throws Exception {
+    loseThreeBidders();
+
+    do {
+      getAsABidder();
+    } while (!owner.hasAWayIn());
+  }
+
+  @Test
+  void orOnceItsAllowanceHasPassed() throws Exception {
+    loseThreeBidders();
+
+    while (!owner.hasAWayIn()) {
+      passASecond();
+    }
+  }
+
+  @Test
+  void biddersWhomItSendsAwayAreNoSignOfADeadBalancer() throws Exception {
+    for (BlockingStream bidder : threeBidders()) {
+      bidder.send("x".repeat(60_000));
+      while (!next(bidder).startsWith("close")) {
+        // An error comes first.
+      }
+      bidder.close();
+    }
+    for (int step = 0; step < 10; step++) {
+      passASecondAndAReview();
+      assertThat(owner.hasAWayIn()).isTrue();
+    }
+  }
+
+  private void loseThreeBidders() throws Exception {
+    for (BlockingStream bidder : threeBidders()) {
+      bidder.close();
+    }
+    for (int step = 0; step < 100 && owner.hasAWayIn(); step++) {
+      passASecondAndAReview();
+    }
+    assertThat(owner.hasAWayIn()).isFalse();
+  }
+
+  private void passASecondAndAReview() throws InterruptedException {
+    passASecond();
+    Thread.sleep(150);
+  }
+
+  private List<BlockingStream> threeBidders() throws Exception {
+    List<BlockingStream> bidders = new ArrayList<>();
+    InetSocketAddress door = gateway.address();
+    for (String name : List.of("2", "3", "4")) {
+      var from = InetAddress.ofLiteral("127.0.0." + name);
+      var bidder = new BlockingStream(new Socket(door.getAddress(), door.getPort(), from, 0));
+      bidder.send(auth(TOKENS.issue("h", name, Role.BIDDER, Duration.ofHours(1))));
+      expectNothing(bidder);
+      bidders.add(bidder);
+    }
+    awaitWayIn(true);
+    return bidders;
+  }
+
+  /** An open bug: with no checks and no bidders, a failed balancer looks like a quiet sale. */
   @Test
   @Tag("known-limit")
   void oneWhoseBalancerHasStoppedSendingAnythingStillCounts() throws Exception {

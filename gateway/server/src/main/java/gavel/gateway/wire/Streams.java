@@ -1,5 +1,6 @@
 package gavel.gateway.wire;
 
+import gavel.gateway.admission.Client;
 import gavel.gateway.admission.ClientMemory;
 import gavel.gateway.admission.Limits;
 import gavel.gateway.admission.Places;
@@ -42,6 +43,8 @@ public final class Streams {
    * send buffer would also limit bytes in flight, and stall a busy bidder on delayed ACKs.
    */
   private static final long UNSENT_BYTES = 16 << 10;
+
+  public final StreamSigns signs = new StreamSigns();
 
   final Loop loop;
   final Sessions sessions;
@@ -118,6 +121,9 @@ public final class Streams {
     place.binding.becomeStream(request);
     var socket = new Socket(this, channel, place, handshake, http);
     sockets.add(socket);
+    if (channel.remoteAddress() instanceof InetSocketAddress peer) {
+      signs.opened(channel, socket.session, Client.network(request.headers(), peer.getAddress()));
+    }
     channel.pipeline().remove(WebSocketFrameEncoder.class);
     channel.pipeline().removeLast();
     channel.pipeline().replace(WebSocketFrameDecoder.class, "frames", socket.decoder);
