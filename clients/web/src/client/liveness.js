@@ -17,6 +17,11 @@ const LAG_MS = 2000;
 const SKEW_MS = 300;
 /** While a command is unanswered, a stream that has been quiet for this long is pinged. */
 const PROBE_MS = 100;
+/**
+ * A server that runs up to this far behind dates a command by what follows it. So only the first
+ * probe, which is too soon to make a timely bid late, may follow one within this time.
+ */
+const HUSH_MS = 500;
 /** If it then says nothing for this long, and a round trip, it has faltered. */
 const FALTER_MS = 200;
 /** A wall clock that gains this much on the stopwatch means that the device has slept. */
@@ -33,6 +38,7 @@ export class Liveness {
   #wokeAt = 0;
   /** When the gateway's lull ends. An update ends it sooner. */
   #lullUntil = -Infinity;
+  #hushUntil = -Infinity;
   #spoken = false;
   /** Whether nothing has been heard since the last ping. */
   #pinged = false;
@@ -82,7 +88,8 @@ export class Liveness {
       if (id >= this.#wokeAt) this.#clock.sample(id, Date.parse(server_time), now);
     } else if (sent_at && this.#clock.known) {
       this.#delay = this.#clock.now() - sent_at;
-      if (Math.abs(this.#delay) > SKEW_MS && now - this.#pingedAt >= LAG_MS) this.ping();
+      const isOff = Math.abs(this.#delay) > SKEW_MS;
+      if (isOff && now - this.#pingedAt >= LAG_MS && now >= this.#hushUntil) this.ping();
     }
   }
 
@@ -101,7 +108,8 @@ export class Liveness {
     // A hidden tab's timers are slow, so a long quiet alone shows nothing.
     if (this.#pinged)
       return quiet >= SILENCE_MS && sincePing >= SILENCE_MS - (watching ? QUIET_MS : 0);
-    if (sincePing >= REST_MS || (watching && quiet >= QUIET_MS)) this.ping();
+    const isDue = sincePing >= REST_MS || (watching && quiet >= QUIET_MS);
+    if (isDue && now >= this.#hushUntil) this.ping();
     return false;
   }
 
@@ -111,9 +119,12 @@ export class Liveness {
    * @returns {() => void} ends the wait
    */
   probe(onfalter) {
-    const look = () => {
+    this.#hushUntil = performance.now() + HUSH_MS;
+    const look = (isFirst = false) => {
       const heardAt = this.#heardAt;
-      if (performance.now() - heardAt < PROBE_MS) return void (timer = setTimeout(look, PROBE_MS));
+      const now = performance.now();
+      if (now - heardAt < PROBE_MS || (!isFirst && now < this.#hushUntil))
+        return void (timer = setTimeout(look, PROBE_MS));
       if (!this.#pinged) this.ping();
       timer = setTimeout(() => {
         if (this.#heardAt !== heardAt) return look();
@@ -121,7 +132,7 @@ export class Liveness {
         onfalter();
       }, FALTER_MS + this.#clock.roundTrip);
     };
-    let timer = setTimeout(look, PROBE_MS);
+    let timer = setTimeout(() => look(true), PROBE_MS);
     return () => clearTimeout(timer);
   }
 
