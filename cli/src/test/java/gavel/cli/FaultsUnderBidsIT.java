@@ -91,7 +91,12 @@ class FaultsUnderBidsIT {
     words.addAll(List.of("--fault", fault, "--any-speed", "--seed", SEED));
     words.addAll(List.of("--clients", "silent", "--watchers", 120, "--bids", bids, "--seconds", 3));
     words.addAll(List.of(more));
-    JsonNode figures = LoadFigures.ofSoundRun(gavel(words.toArray()), bids);
+    Run run = gavel(words.toArray());
+    // The tool fails a run in which a lot never closes, and only the owners can say why.
+    assertThat(run.status())
+        .as("%s%s%s", run.err(), run.out(), OverdueCloses.loggedIn(dir))
+        .isZero();
+    JsonNode figures = LoadFigures.ofSoundRun(run, bids);
     assertThat(figures.required("fault").asString()).isEqualTo(fault);
     return figures;
   }
