@@ -2,9 +2,13 @@ package gavel.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.protobuf.ByteString;
 import gavel.ports.PackIds;
+import gavel.protocol.auction.Command;
 import gavel.routing.Outcome;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -53,6 +57,26 @@ class RevivalBudgetTest {
     long asked = past.world.time();
     past.adjust(past.sales.getLast(), "3");
     assertThat(past.world.time() - asked).isLessThan(2000);
+  }
+
+  @Test
+  void commandsThatWaitForASaleAreBoundedInBytes() {
+    past.machines.forEach(it -> Objects.requireNonNull(it.store).health = SimStore.Health.DOWN);
+    List<Outcome<ByteString>> answers = new ArrayList<>();
+    for (int n = 0; n < 10_000; n++) {
+      var adjust =
+          Command.newBuilder().setSale(past.sales.getLast()).setKey(past.site.clients.newKey());
+      adjust.setActor(Messages.STAFF.toBuilder().setReason("語".repeat(1_000)));
+      adjust.getAdjustBuilder().setLot("3").setBidder("dealer").setHammer(5);
+      past.site.clients.attempt(adjust.build(), answers::add);
+    }
+    past.world.run(1_500);
+
+    assertThat(answers).as("those that are not kept waiting").hasSizeBetween(1_500, 2_500);
+    past.world.run(3_000);
+    past.machines.forEach(it -> Objects.requireNonNull(it.store).health = SimStore.Health.UP);
+    past.world.run(5_000);
+    past.adjust(past.sales.getLast(), "3");
   }
 
   @Test

@@ -158,7 +158,7 @@ public final class Undecided {
     String sale = commandOf(command).getSale();
     if (!auction.isStriking(sale)) {
       requeue(new Held(command, Wait.STRIKE));
-    } else if (behindStrikes.getOrDefault(sale, List.of()).size() < MAX_HELD) {
+    } else if (commandQueue.setAside(sale, command)) {
       behindStrikes.computeIfAbsent(sale, _ -> new ArrayList<>()).add(command);
     } else {
       turnAway(new Held(command, Wait.STRIKE), ByteString.EMPTY);
@@ -182,6 +182,7 @@ public final class Undecided {
     for (var sales = behindStrikes.entrySet().iterator(); sales.hasNext(); ) {
       var sale = sales.next();
       if (!auction.isStriking(sale.getKey())) {
+        sale.getValue().forEach(command -> commandQueue.takeUp(sale.getKey(), command));
         sale.getValue().forEach(command -> requeue(new Held(command, Wait.STRIKE)));
         sales.remove();
       }
@@ -208,7 +209,12 @@ public final class Undecided {
 
   public void abandon() {
     held.forEach(each -> each.waiting.answer().fail(Status.NOT_OWNER));
-    behindStrikes.values().forEach(all -> all.forEach(each -> each.answer().fail(Status.UNKNOWN)));
+    behindStrikes.forEach(
+        (sale, all) -> {
+          all.forEach(each -> commandQueue.takeUp(sale, each));
+          all.forEach(each -> each.answer().fail(Status.UNKNOWN));
+        });
+    behindStrikes.clear();
   }
 
   private void giveUp(Held each) {

@@ -89,8 +89,9 @@ public final class Revivals {
         };
     if (own) {
       revive(why.sale(), then);
-    } else if (waiting < MAX_WAITING) {
-      var waiter = new Waiter(command.readAt() + Deadlines.GAP, then);
+    } else if (waiting < MAX_WAITING && proposer.queue().setAside(why.sale(), command)) {
+      Consumer<End> takeUp = _ -> proposer.queue().takeUp(why.sale(), command);
+      var waiter = new Waiter(command.readAt() + Deadlines.GAP, takeUp.andThen(then));
       add(why.sale(), RevivalBudget.Asker.of(command.command()), waiter);
     } else {
       then.accept(End.UNAVAILABLE);

@@ -24,6 +24,9 @@ public final class CommandQueue {
   private static final int BATCH_BYTES = 128 << 10;
   private static final int MAX_COMMANDS = 50_000;
 
+  /** What waits with a command, such as the way back to its sender. */
+  private static final int WAITING_BYTES = 256;
+
   /** It counts as full for this long after a refusal, or after a whole batch had to wait. */
   private static final long RECENT_MILLIS = 1000;
 
@@ -80,6 +83,16 @@ public final class CommandQueue {
     } else {
       answer.fail(Status.OVERLOADED);
     }
+  }
+
+  /** Takes room for a command that must wait long outside the queue, unless it returns false. */
+  public boolean setAside(String sale, Waiting command) {
+    return room.setAside.take(sale, command.command().size() + WAITING_BYTES);
+  }
+
+  /** Call once for each that has been set aside. */
+  public void takeUp(String sale, Waiting command) {
+    room.setAside.giveBack(sale, command.command().size() + WAITING_BYTES);
   }
 
   void addOwn(ByteString command, Completion answer) {

@@ -1,6 +1,7 @@
 package gavel.ledger.proposing;
 
 import com.google.protobuf.ByteString;
+import gavel.ports.SharedBytes;
 import gavel.ports.StateMachine;
 
 /** The bytes of commands that all of a node's owners may hold. */
@@ -10,6 +11,12 @@ public final class QueueRoom {
 
   /** Long commands, until they are applied. Bids that come after them wait for this much. */
   public static final long MAX_BULK_BYTES = 8L << 20;
+
+  /** Commands that have been applied, and wait for a strike or a past sale. */
+  static final long MAX_SET_ASIDE_BYTES = 32L << 20;
+
+  /** By sale. */
+  final SharedBytes setAside = new SharedBytes(MAX_SET_ASIDE_BYTES);
 
   long bytes;
   private long bulkBytes;

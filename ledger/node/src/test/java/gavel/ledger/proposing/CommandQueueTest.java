@@ -136,4 +136,28 @@ class CommandQueueTest {
           });
     }
   }
+
+  @Test
+  void whatIsSetAsideIsBoundedInBytesOnTheNodeAndLeavesOtherSalesRoom() {
+    var longest = waitingWith(ByteString.copyFrom(new byte[4_000]));
+    int setAside = 0;
+    while (setAside < 50_000 && commandQueue.setAside("flooded", longest)) {
+      setAside++;
+    }
+    assertThat(4_000L * setAside).isLessThan(QueueRoom.MAX_SET_ASIDE_BYTES);
+    CommandQueue other = new CommandQueue(loop, room);
+    assertThat(other.setAside("flooded", longest)).isFalse();
+    assertThat(other.setAside("quiet", longest)).isTrue();
+
+    for (; setAside > 0; setAside--) {
+      commandQueue.takeUp("flooded", longest);
+    }
+    for (int bid = 0; bid < 50_000; bid++) {
+      assertThat(commandQueue.setAside("flooded", waitingWith(BID))).isTrue();
+    }
+  }
+
+  private static CommandQueue.Waiting waitingWith(ByteString command) {
+    return new CommandQueue.Waiting(command, (_, _) -> {}, 0, 0, CommandQueue.Sender.UNKNOWN);
+  }
 }
