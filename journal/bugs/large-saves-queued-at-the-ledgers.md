@@ -36,3 +36,20 @@ A room that shrinks with the ledger's pace was planned, but not built. It would 
 **Tests.** `SaveTurnsTest` and `LongSavesTest`. The second counts the saves ahead of a bid, and so replaces a script whose verdict depended on the machine's speed.
 `OpenStarvationTest` pins what remains: a bid can still wait for two saves or more. It assumes that each occupies starved ledgers for 1.5 s, which was not measured.
 It first played one flood, and failed when saves came to be dated. That was chance: of twelve floods, a bid waited for only one save in two before that change and in five after it, and for up to five saves both times. It now takes the worst of twelve.
+
+## A rest after a slow save
+
+In that model a bid could wait for eight saves and more. A turn ended after 1 s, so each stall let another save start, and the next began the moment that one was answered.
+
+| Twelve floods, with saves of 1.5 s | The bid's mean wait, s | Longest |
+|---|---|---|
+| Before | 4.5 | 12.9 |
+| A turn's second counts only time in which the node ran | 5.3 | 21.2 |
+| **And a save that took over 0.5 s is followed by a rest of 250 ms** | 2.1 | 3.1 |
+
+I had expected the first change to be enough, and alone it did nothing. Of forty floods, the longest wait was 14.6 s without the rest and 3.2 s with it.
+A bid still waits for the save that is being applied, and perhaps one more. These are figures of the simulator, and the gain was not measured on real processes.
+
+**Cost.** On ledgers that take over 0.5 s for each, large saves and the steps of imports go up to a third slower.
+
+**Test.** `OpenStarvationTest.aFloodOfLargeSavesStillStopsAnotherSalesBid` now also has an upper bound, of two saves.

@@ -10,10 +10,17 @@ import java.util.function.Consumer;
  */
 public final class ByteTurns {
   /** A turn ends by then, so that a shard which is down holds up no other for long. */
-  private static final long TURN_NANOS = 1_000_000_000;
+  private static final int TURN_MILLIS = 1_000;
+
+  /** Time is counted in these, and a stall as one, since a job cannot be finished in it. */
+  private static final int STEP_MILLIS = 50;
+
+  /** A job that takes this long shows that those who do them are behind. */
+  private static final int SLOW_MILLIS = 500;
 
   private final int maxRunningBytes;
   private final int maxWaitingBytes;
+  private final int restMillis;
   private final SequencedSet<Turn> waiting = new LinkedHashSet<>();
   private int waitingBytes;
   private int runningBytes;
@@ -21,7 +28,9 @@ public final class ByteTurns {
   /** How many have their turns but have yet to start, and must not be overtaken. */
   private int starting;
 
-  public ByteTurns(int maxRunningBytes, int maxWaitingBytes) {
+  /** A slow job's turn lasts {@code restMillis} beyond its end, which leaves time for others. */
+  public ByteTurns(int maxRunningBytes, int maxWaitingBytes, int restMillis) {
+    this.restMillis = restMillis;
     this.maxRunningBytes = maxRunningBytes;
     this.maxWaitingBytes = maxWaitingBytes;
   }
@@ -90,8 +99,17 @@ public final class ByteTurns {
       }
       Consumer<Runnable> start = job.start();
       job = Job.STARTED;
-      loop.schedule(TURN_NANOS, () -> end(this));
-      start.accept(() -> end(this));
+      long began = loop.millis();
+      endAfter(TURN_MILLIS);
+      start.accept(() -> endAfter(loop.millis() - began < SLOW_MILLIS ? 0 : restMillis));
+    }
+
+    private void endAfter(int millis) {
+      if (millis <= 0 || bytes == 0) {
+        end(this);
+      } else {
+        loop.schedule(STEP_MILLIS * 1_000_000L, () -> endAfter(millis - STEP_MILLIS));
+      }
     }
 
     void refuseIfWaiting() {

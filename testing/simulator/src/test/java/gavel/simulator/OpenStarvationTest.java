@@ -26,7 +26,7 @@ class OpenStarvationTest extends ClosingLot {
     open(0);
   }
 
-  /** A bid does not overtake the saves that have had their turn. How many have is chance. */
+  /** A bid does not overtake the saves that have had their turn, but those are at most two. */
   @Test
   void aFloodOfLargeSavesStillStopsAnotherSalesBid() {
     long longest =
@@ -35,7 +35,7 @@ class OpenStarvationTest extends ClosingLot {
             .max()
             .orElseThrow();
 
-    assertThat(longest).isGreaterThanOrEqualTo(2 * MILLIS_A_SAVE);
+    assertThat(longest).isBetween(2L * MILLIS_A_SAVE, 3L * MILLIS_A_SAVE - 1);
   }
 
   private long millisBehindAFlood(int delay) {

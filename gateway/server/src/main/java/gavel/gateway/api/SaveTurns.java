@@ -23,7 +23,7 @@ final class SaveTurns {
   /** As {@link ByteTurns#take}. */
   void take(Loop loop, String house, int bytes, Consumer<Runnable> start, Runnable refuse) {
     houses
-        .computeIfAbsent(house, _ -> new ByteTurns(RUNNING_BYTES, WAITING_BYTES))
+        .computeIfAbsent(house, _ -> new ByteTurns(RUNNING_BYTES, WAITING_BYTES, 0))
         .take(loop, bytes, Deadlines.QUEUE, start, refuse);
   }
 }

@@ -66,9 +66,12 @@ public final class GatewayRequests {
   /** Three steps of an import, or one of the largest lots. */
   private static final int RUNNING_LONG_BYTES = 192 << 10;
 
+  /** After a slow one, for the bids that have gathered behind it. */
+  private static final int REST_MILLIS = 250;
+
   /** A bid waits for every long command that is logged before it, so the rest wait here. */
   private final ByteTurns longCommands =
-      new ByteTurns(RUNNING_LONG_BYTES, (int) QueueRoom.MAX_BULK_BYTES);
+      new ByteTurns(RUNNING_LONG_BYTES, (int) QueueRoom.MAX_BULK_BYTES, REST_MILLIS);
 
   private final Loop loop;
   private final Replicas replicas;
