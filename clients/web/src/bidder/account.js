@@ -4,6 +4,7 @@ import { ask, badge, explain, fill, h } from "../common/dom.js";
 import { coalesced, signInOf } from "../common/page.js";
 import { acceptancePrompt } from "./conditions.js";
 import { editProfile } from "./profile.js";
+import { pollAtTheOwnersPace } from "./paced-polls.js";
 import { Registering } from "./registering.js";
 import { signUpForm } from "./sign-up.js";
 
@@ -13,7 +14,6 @@ import { signUpForm } from "./sign-up.js";
 
 /** No stream tells of what staff do to a registration. */
 const POLL_MS = 60_000;
-const BARRED_POLL_MS = 3000;
 
 /** The bidder's registration, and whatever stands between them and bidding. */
 export class Account {
@@ -47,7 +47,7 @@ export class Account {
       this.#registration
         ? admission(this.#registration) !== "approved"
         : this.#step === "unregistered" && !document.hidden;
-    setInterval(() => isBarred() && this.refresh(), BARRED_POLL_MS);
+    pollAtTheOwnersPace(() => isBarred() && this.refresh());
     // A crowd's polls would be most of the reads in a storm. No two in a row are left out.
     let skipped = false;
     setInterval(() => {
