@@ -183,7 +183,8 @@ class NoticesTest implements Api, Courier {
   }
 
   private String otherSalesClose() {
-    answers.put("/v1/sales/t/lots/1/entry", answers.get(LOT).replace("ada", "cy"));
+    answers.put(
+        "/v1/sales/t/lots/1/entry", "{'lot':'1','title':'Jug','settlement':{'buyer':'cy'}}");
     return event("closed", "'bidder':'cy'").replace("'sale':'s'", "'sale':'t'");
   }
 
