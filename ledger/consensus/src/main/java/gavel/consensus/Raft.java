@@ -350,6 +350,11 @@ public final class Raft {
     state.recoveryHints = recoveryHints;
   }
 
+  /** Says whom the directory lists. That undoes or forestalls a removal from before the listing. */
+  public void takeListing(Position listed) {
+    state.takeListing(listed);
+  }
+
   /** Makes the replica unproven, since another process has spoken under its name. */
   public void distrust() {
     state.distrust();

@@ -445,9 +445,26 @@ final class RaftState {
     }
   }
 
+  /**
+   * With no leader to call it back, a replica that a stale removal has met comes back by itself.
+   */
+  void takeListing(Position listed) {
+    recoveryHints = recoveryHints.toBuilder().setListed(listed).build();
+    if (state.getRemoved() && isListedAfter(state.getTombstone())) {
+      update(state.toBuilder().setRemoved(false));
+      follow().hurry();
+    }
+  }
+
+  private boolean isListedAfter(Position removal) {
+    Position listed = recoveryHints.getListed();
+    return Members.includes(listed.getMembership(), self)
+        && listed.getIndex() > Recovering.asListed(removal);
+  }
+
   private void acceptRemoval(Position position) {
     // A newer log than the sender's may have added this replica since.
-    if (state.getRemoved() || RECENCY.compare(position, newest()) < 0) {
+    if (state.getRemoved() || RECENCY.compare(position, newest()) < 0 || isListedAfter(position)) {
       return;
     }
     update(

@@ -291,7 +291,7 @@ final class Recovering implements RoleState {
   }
 
   /** The directory lifts an index to its term's epoch, since a vouch may have shortened the log. */
-  private static long asListed(Position position) {
+  static long asListed(Position position) {
     return Epoch.lift(position.getIndex(), Epoch.of(position.getTerm()));
   }
 

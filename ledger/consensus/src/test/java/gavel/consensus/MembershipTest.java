@@ -3,10 +3,33 @@ package gavel.consensus;
 import static gavel.consensus.Machine.ELECTION_TICKS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import gavel.protocol.raft.Position;
+import gavel.protocol.raft.RaftMessage;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 
 class MembershipTest {
+  @Test
+  void onlyAListingFromAfterARemovalUndoesIt() {
+    Group group = Group.of("ABC");
+    Raft leader = group.raft("A");
+    Position before = leader.positionAt(leader.lastIndex());
+    group.await(() -> leader.remove("C") == ChangeStatus.STARTED);
+    group.await(() -> group.raft("C").removed());
+
+    group.raft("C").takeListing(before);
+    assertThat(group.raft("C").removed()).isTrue();
+
+    group.raft("C").takeListing(before.toBuilder().setIndex(leader.lastIndex() + 1).build());
+    group
+        .raft("C")
+        .step(
+            "A",
+            RaftMessage.newBuilder().setRemoval(leader.positionAt(leader.lastIndex())).build());
+    assertThat(group.raft("C").role()).isEqualTo(RaftRole.RECOVERING);
+    assertThat(group.raft("C").proven()).isFalse();
+  }
+
   private final Group group = Group.of("ABC");
 
   @Test

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import gavel.protocol.directory.Control;
 import gavel.protocol.directory.ReplicaStatus;
 import gavel.protocol.directory.SalePlacement;
+import gavel.protocol.raft.Position;
 import gavel.protocol.raft.RecoveryHints;
 import gavel.protocol.raft.Waiver;
 import gavel.protocol.wire.Node;
@@ -85,6 +86,9 @@ public interface Host {
    * @return whether it must still hear from the archive's store
    */
   boolean orient(int shard, RecoveryHints recoveryHints);
+
+  /** Tells a removed replica whom the directory lists, and at which index. */
+  default void tellRemoved(int shard, Position listed) {}
 
   /** Whether its replica has been proven since this node started, and so is no old copy. */
   boolean hasBeenProven(int shard);

@@ -13,6 +13,7 @@ import gavel.protocol.directory.NodeStatus;
 import gavel.protocol.directory.Policy;
 import gavel.protocol.directory.ReplicaStatus;
 import gavel.protocol.directory.ShardRecord;
+import gavel.protocol.raft.Position;
 import gavel.protocol.raft.RecoveryHints;
 import gavel.protocol.wire.Node;
 import java.util.HashSet;
@@ -144,14 +145,23 @@ final class Inquiry {
             .setMayBeAlone(mayBeAlone(replica.getShard()));
     ShardRecord record = copy.shard(replica.getShard());
     if (record != null) {
-      recoveryHints
-          .getListedBuilder()
-          .setIndex(record.getIndex())
-          .getMembershipBuilder()
-          .addAllVoters(record.getVotersList())
-          .addAllLearners(record.getLearnersList());
+      recoveryHints.setListed(listing(record));
     }
     return recoveryHints.build();
+  }
+
+  /** The shards in which the copy lists this node. */
+  List<ShardRecord> ownShards() {
+    return copy.shardsOn(settings.name());
+  }
+
+  static Position listing(ShardRecord record) {
+    Position.Builder listed = Position.newBuilder().setIndex(record.getIndex());
+    listed
+        .getMembershipBuilder()
+        .addAllVoters(record.getVotersList())
+        .addAllLearners(record.getLearnersList());
+    return listed.build();
   }
 
   /** With one replica, an old disk is beyond any promise. */

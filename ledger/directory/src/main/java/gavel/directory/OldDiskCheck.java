@@ -1,9 +1,13 @@
 package gavel.directory;
 
+import static java.util.stream.Collectors.toSet;
+
 import gavel.protocol.directory.NodeStatus;
 import gavel.protocol.directory.ReplicaStatus;
+import gavel.protocol.directory.ShardRecord;
 import gavel.protocol.raft.RecoveryHints;
 import java.util.List;
+import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -39,6 +43,14 @@ final class OldDiskCheck {
       boolean hasPast = replica.getVotersCount() > 0 || replica.getFencingToken() > 0;
       if (hasPast && !replica.getProven() && replica.getLeader().isEmpty()) {
         orient(replica);
+      }
+    }
+    // A fellow that is far behind may have told a member that it is none.
+    Set<Integer> held =
+        status.getReplicasList().stream().map(ReplicaStatus::getShard).collect(toSet());
+    for (ShardRecord record : inquiry.ownShards()) {
+      if (!held.contains(record.getShard())) {
+        host.tellRemoved(record.getShard(), Inquiry.listing(record));
       }
     }
   }

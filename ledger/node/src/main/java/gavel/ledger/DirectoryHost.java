@@ -21,6 +21,7 @@ import gavel.protocol.directory.ArchiveStatus;
 import gavel.protocol.directory.Control;
 import gavel.protocol.directory.ReplicaStatus;
 import gavel.protocol.directory.SalePlacement;
+import gavel.protocol.raft.Position;
 import gavel.protocol.raft.RecoveryHints;
 import gavel.protocol.raft.Waiver;
 import gavel.protocol.wire.Message;
@@ -267,6 +268,14 @@ final class DirectoryHost implements Host {
     RecoveryHints all = archiver.get().recovery().orient(replica, recoveryHints);
     replica.drive(raft -> raft.orient(all));
     return archiver.get().recovery().awaitsStore(replica, recoveryHints);
+  }
+
+  @Override
+  public void tellRemoved(int shard, Position listed) {
+    Replica replica = replicas.get(shard);
+    if (replica != null && replica.raft().removed()) {
+      replica.drive(raft -> raft.takeListing(listed));
+    }
   }
 
   @Override
