@@ -33,6 +33,7 @@ final class SimLink implements Link {
   private final Queue<Runnable> inFlight = new ArrayDeque<>();
 
   private @Nullable SimLink other;
+  private boolean taken;
   private boolean open;
   private boolean closed;
   private boolean severed;
@@ -54,6 +55,35 @@ final class SimLink implements Link {
     this.process = process;
     this.listener = listener;
     wasMember = process.cluster.isMember();
+  }
+
+  /** A paused process's kernel takes the connection, whose handshake is then given long. */
+  void takenBy(SimProcess paused) {
+    if (!taken) {
+      taken = true;
+      paused.backlog.add(this);
+      world.after(
+          Deadlines.HANDSHAKE,
+          () -> {
+            paused.backlog.remove(this);
+            endUnlessOpen();
+          });
+    }
+  }
+
+  boolean isGateways() {
+    return process.role == Role.GATEWAY;
+  }
+
+  void endUnlessOpen() {
+    if (!open) {
+      close();
+    }
+  }
+
+  @Override
+  public boolean isConnected() {
+    return open || (taken && !closed);
   }
 
   /** The handshake. A command with no cluster of its own names one node, and takes that one's. */

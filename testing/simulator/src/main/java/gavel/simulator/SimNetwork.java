@@ -52,9 +52,8 @@ final class SimNetwork {
   boolean losesPacks;
 
   /**
-   * Whether a link hears a peer that runs only between two of its ticks, and a dial waits for it,
-   * as real ones do. Otherwise a starved process loses its links as well, which is the harsher
-   * fault.
+   * Whether a link hears a peer that runs only between two of its ticks, as real ones do. Otherwise
+   * a starved process loses its links as well, which is the harsher fault.
    */
   boolean hearsBetweenPauses;
 
@@ -196,8 +195,8 @@ final class SimNetwork {
     boolean reachable = passes(from.name, address) && passes(address, from.name);
     if (reachable && (to == null || !to.isAlive())) {
       link.close();
-    } else if (reachable && hearsBetweenPauses && to != null && !to.isRunning()) {
-      // Its kernel takes the connection.
+    } else if (reachable && to != null && !to.isRunning() && from.role != Link.Role.TOOL) {
+      link.takenBy(to);
       to.run(() -> connect(from, link, address));
     } else if (reachable && from.isAlive() && to != null && to.isRunning() && to.acceptor != null) {
       if (to.acceptor.admitsRelease(from.role, from.format)) {
@@ -205,7 +204,7 @@ final class SimNetwork {
       } else {
         link.close();
       }
-    } else {
+    } else if (!link.isConnected()) {
       world.after(DIAL_TIMEOUT_MILLIS, link::close);
     }
   }

@@ -1,5 +1,6 @@
 package gavel.simulator;
 
+import gavel.ledger.disk.DamagedDiskException;
 import gavel.ports.Deadlines;
 import gavel.ports.Link;
 import gavel.ports.Loop;
@@ -22,6 +23,9 @@ final class SimProcess implements Loop, Network {
   final Link.Role role;
   final List<SimLink> links = new ArrayList<>();
 
+  /** The dialling ends of the connections that its kernel has lately taken while it was paused. */
+  final List<SimLink> backlog = new ArrayList<>();
+
   /** The addresses that it has tried, and so knows of, and when it first did. */
   final Map<String, Long> dialled = new HashMap<>();
 
@@ -37,6 +41,12 @@ final class SimProcess implements Loop, Network {
   Link.@Nullable Listener acceptor;
 
   OwnCluster cluster = new OwnCluster("");
+
+  /** By default it fails the run. */
+  Consumer<DamagedDiskException> onDamage =
+      damage -> {
+        throw damage;
+      };
 
   /** Hears each change of {@link #isRunning}. */
   Consumer<Boolean> onRunning = _ -> {};
@@ -113,7 +123,11 @@ final class SimProcess implements Loop, Network {
   }
 
   private void runAndPay(Runnable task) {
-    task.run();
+    try {
+      task.run();
+    } catch (DamagedDiskException e) {
+      onDamage.accept(e);
+    }
     long owed = workNanos.getAsLong() - workPaid;
     if (owed > 0) {
       workPaid += owed;
@@ -180,6 +194,9 @@ final class SimProcess implements Loop, Network {
     become(false, paused);
     postponed.clear();
     List.copyOf(links).forEach(link -> link.die(machineLives));
+    if (machineLives) {
+      backlog.forEach(SimLink::endUnlessOpen);
+    }
   }
 
   private void become(boolean nowAlive, boolean nowPaused) {
