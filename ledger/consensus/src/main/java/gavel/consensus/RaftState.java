@@ -3,6 +3,8 @@ package gavel.consensus;
 import static gavel.consensus.Invariant.check;
 import static gavel.consensus.RaftLog.RECENCY;
 
+import gavel.protocol.Epoch;
+import gavel.protocol.raft.Append;
 import gavel.protocol.raft.Entry;
 import gavel.protocol.raft.Fetch;
 import gavel.protocol.raft.FetchReply;
@@ -252,8 +254,24 @@ final class RaftState {
       case APPEND -> message.getTerm() >= term() && log.rulesOut(message.getAppend());
       case SNAPSHOT -> log.rulesOut(message.getSnapshot());
       case REMOVAL -> log.rulesOut(message.getRemoval());
+      // With no leader, only these show it. A fellow's log may also be merely stale, but not one
+      // that reaches into a later epoch.
+      case SURVEY_REPLY -> {
+        Position last = message.getSurveyReply().getLast();
+        yield isInALaterEpoch(last.getTerm()) && log.rulesOut(last);
+      }
+      case FETCH_REPLY -> {
+        Append append = message.getFetchReply().getAppend();
+        yield append.getEntriesCount() > 0
+            && isInALaterEpoch(append.getEntriesList().getLast().getTerm())
+            && log.rulesOut(append);
+      }
       default -> false;
     };
+  }
+
+  private boolean isInALaterEpoch(long term) {
+    return Epoch.of(term) > Epoch.of(log.termAt(log.commit()));
   }
 
   void step(String from, RaftMessage message) {

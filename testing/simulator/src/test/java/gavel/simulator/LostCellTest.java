@@ -10,12 +10,14 @@ import gavel.protocol.auction.Result;
 import gavel.protocol.directory.ReplicaStatus;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The cell that has the sale is lost, and restored into the running cluster. */
 class LostCellTest {
@@ -38,10 +40,16 @@ class LostCellTest {
     final List<Machine> lost;
     final List<Machine> others;
     final List<String> names;
+    final List<Machine> setAside = new ArrayList<>();
 
     /** With two cells, the lost one has the directory too. */
     Site(int seed, int cells) {
-      sale = new ArchivedSale(seed, Scenario.calm(3, 3 * cells, CellPlan.of(cells)), _ -> {});
+      this(seed, cells, 3);
+    }
+
+    Site(int seed, int cells, int nodesEach) {
+      sale =
+          new ArchivedSale(seed, Scenario.calm(3, nodesEach * cells, CellPlan.of(cells)), _ -> {});
       world = sale.world;
       world.allow(10);
       world.run(5000);
@@ -75,6 +83,19 @@ class LostCellTest {
       running.set(false);
     }
 
+    /** As a real node does, it starts again empty if it finds that its commits were given up. */
+    void bringBack(Machine machine, Machine.Snapshot old) {
+      machine.revertTo(old);
+      machine.start();
+      SimProcess process = Objects.requireNonNull(machine.running()).process();
+      process.onDamage =
+          _ -> {
+            setAside.add(machine);
+            process.pause();
+            world.after(0, () -> sale.empty(machine));
+          };
+    }
+
     List<ReplicaStatus> replicas() {
       return lost.stream()
           .flatMap(machine -> Cluster.replicasOn(machine).stream())
@@ -82,9 +103,13 @@ class LostCellTest {
           .toList();
     }
 
-    void requireWhole(long price, Lot settled) {
+    void requireKept(long price, Lot settled) {
       assertThat(sale.view(LOT).getPrice()).isEqualTo(price);
       assertThat(Messages.isClosed(sale.view(settled).getStatus())).isTrue();
+    }
+
+    void requireWhole(long price, Lot settled) {
+      requireKept(price, settled);
       sale.resume();
       sale.bid();
       sale.settleOne();
@@ -110,6 +135,36 @@ class LostCellTest {
     assertThat(site.sale.isBooked(pending)).isTrue();
   }
 
+  /** One replacement is still reading of the old members when another asks it. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void itComesBackThoughMostOfItsMembersAreNewerThanItsSnapshot(int seed) {
+    var site = new Site(seed, 2, 5);
+    for (int i = 0; i < 20; i++) {
+      site.sale.bid();
+      site.sale.awaitArchived();
+    }
+    List<String> voters =
+        site.replicas().stream()
+            .filter(it -> it.getOpenLots() > 0)
+            .findFirst()
+            .orElseThrow()
+            .getVotersList();
+    for (Machine old :
+        site.lost.stream().filter(it -> voters.contains(it.name)).limit(2).toList()) {
+      site.sale.operator.drain(old.name, true);
+      site.sale.await(() -> Cluster.replicasOn(old).isEmpty());
+    }
+    long price = site.sale.bid();
+    Lot settled = site.sale.settleOne();
+    site.sale.awaitArchived();
+    site.replace();
+    site.sale.store.extraMillis = 200;
+    site.vouchFor(40_000);
+
+    site.requireWhole(price, settled);
+  }
+
   @ParameterizedTest
   @EnumSource
   void aVouchThatDiesWithAReplacementIsRunAgain(Stage stage) {
@@ -133,16 +188,45 @@ class LostCellTest {
     var site = new Site(3, 3);
     long price = site.sale.bid();
     Lot settled = site.sale.settleOne();
+    // The next test has old machines that hold more.
+    site.sale.awaitArchived();
     List<Machine.Snapshot> frozen = site.lost.stream().map(Machine::snapshot).toList();
     site.replace();
     site.vouchUntil(stage);
     for (int i = 0; i < returning; i++) {
-      site.lost.get(i).revertTo(frozen.get(i));
-      site.lost.get(i).start();
+      site.bringBack(site.lost.get(i), frozen.get(i));
     }
     site.vouchFor(30_000);
 
     site.requireWhole(price, settled);
+  }
+
+  /** No leader can tell them, since the one replacement that is left is no quorum. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 5})
+  void oldMachinesWithCommitsThatItGaveUpFindThatOutWithNoLeader(int unarchivedBids) {
+    var site = new Site(3, 3);
+    long price = site.sale.bid();
+    Lot settled = site.sale.settleOne();
+    site.sale.awaitArchived();
+    site.sale.store.unwritable = _ -> true;
+    for (int i = 0; i <= unarchivedBids; i++) {
+      site.sale.bid();
+    }
+    List<Machine.Snapshot> frozen = site.lost.stream().map(Machine::snapshot).toList();
+    site.replace();
+    site.sale.store.unwritable = _ -> false;
+    site.vouchUntil(Stage.HOLD);
+    site.world.run(unarchivedBids == 1 ? 5000 : 0);
+    for (int i = 0; i < 2; i++) {
+      site.bringBack(site.lost.get(i), frozen.get(i));
+    }
+    site.world.run(A_WHILE_MILLIS);
+    assertThat(site.setAside).hasSize(2);
+
+    site.vouchFor(30_000);
+
+    site.requireKept(price, settled);
   }
 
   /** If they saw no absence, they are like a cell that was cut off and now reaches the store. */
