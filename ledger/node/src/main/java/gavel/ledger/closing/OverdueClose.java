@@ -5,12 +5,17 @@ import gavel.ledger.clocks.ShardClock;
 import gavel.ports.Loop;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
+import org.slf4j.event.Level;
 
-/** Says what an owner's first close is waiting for, once that is long overdue. */
+/** Says what an owner's first close is waiting for, once that is late. */
 public final class OverdueClose {
   private static final Logger LOG = LoggerFactory.getLogger(OverdueClose.class);
   private static final long OVERDUE_MILLIS = 5000;
-  private static final long REVIEW_MILLIS = 1000;
+
+  /** A close that is only this late is logged too, though as no alarm. */
+  private static final long LATE_MILLIS = 1000;
+
+  private static final long REVIEW_MILLIS = 500;
 
   private final int shard;
   private final AuctionMachine auction;
@@ -19,6 +24,7 @@ public final class OverdueClose {
   private final Loop loop;
   private long reviewAt = Long.MIN_VALUE;
   private String logged = "";
+  private boolean wasOverdue;
 
   public OverdueClose(
       int shard, AuctionMachine auction, Finality finality, ShardClock clock, Loop loop) {
@@ -35,21 +41,28 @@ public final class OverdueClose {
       return;
     }
     reviewAt = loop.millis() + REVIEW_MILLIS;
-    String diagnosis = diagnosis(established);
-    if (!diagnosis.isEmpty() && !diagnosis.equals(logged)) {
-      LOG.atWarn()
+    String diagnosis = diagnosis(established, LATE_MILLIS);
+    long late = diagnosis.isEmpty() ? 0 : clock.now() - auction.nextDeadline();
+    boolean isOverdue = late >= OVERDUE_MILLIS;
+    if (!diagnosis.isEmpty() && (!diagnosis.equals(logged) || isOverdue != wasOverdue)) {
+      LOG.atLevel(isOverdue ? Level.WARN : Level.INFO)
           .addKeyValue("shard", shard)
-          .addKeyValue("overdue_ms", clock.now() - auction.nextDeadline())
+          .addKeyValue("overdue_ms", late)
           .addKeyValue("why", diagnosis)
-          .log("a close is overdue");
+          .log(isOverdue ? "a close is overdue" : "a close is late");
     }
     logged = diagnosis;
+    wasOverdue = isOverdue;
   }
 
   /** The sale and what it awaits, or "" if no close is overdue. */
   public String diagnosis(boolean established) {
+    return diagnosis(established, OVERDUE_MILLIS);
+  }
+
+  private String diagnosis(boolean established, long lateMillis) {
     long end = auction.nextDeadline();
-    if (end > clock.now() - OVERDUE_MILLIS) {
+    if (end > clock.now() - lateMillis) {
       return "";
     }
     return auction.salesDueBy(end).stream()

@@ -273,6 +273,9 @@ public final class Leases {
     if (owed.settledThrough() < end) {
       return "a gap that is owed";
     }
+    if (doors.watermark(sale) < end) {
+      return "the connections that queue at gateways' doors";
+    }
     return watermark(sale) < end
         ? "a gateway with no lease"
         : "a watermark that is later than the last";
