@@ -294,7 +294,7 @@ After a power cut from which C never returns, the wait is right, and the vouch p
 | Each survivor has all that the archive has | If the store was down for an hour, so does any copy from that hour |
 | **That, and its last command is within 12 s of the archive's** | Chosen. 12 s is how far an idle shard's archive may lag. A proven survivor needs neither |
 
-It is evidence and no proof. It misses a copy from the archive's last 12 s, and that loses a receipt only if the other survivor lacks it too. A survivor that stopped before the others lacks the archive's end, and so pauses the shard.
+[That choice was later undone](bugs/vouch-lost-a-receipt-and-paused-nothing.md). It is evidence and no proof. It misses a copy from the archive's last 12 s, and that loses a receipt only if the other survivor lacks it too. A survivor that stopped before the others lacks the archive's end, and so pauses the shard.
 Such a vouch still begins an epoch, so that no token, version or forgotten vote is repeated. Its token only lacks the bit that holds the sales, like that of any other shard that joins the epoch. So no command applies differently.
 
 ## A lost zone

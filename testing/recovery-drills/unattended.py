@@ -111,12 +111,14 @@ def both_pause(site: Site) -> None:
 
 
 def power_cut(site: Site) -> None:
-    """This one must wait, so it runs the command that the status gives."""
+    """This one must wait, so it runs the command that the status gives, which pauses the sales."""
     site.reboot(*site.ledgers)
     site.start("l1", "l2")
     time.sleep(SOON_SECONDS)
     command = site.status()["vouch"]
     print(command, site.run(*command.split()[1:]).stdout, sep="\n")
+    for n in range(len(site.ledgers)):
+        site.do("POST", f"/v1/sales/s{n}/resume", {"reason": "checked"})
 
 
 def roll(site: Site) -> None:

@@ -62,7 +62,7 @@ public final class VouchCommand implements Callable<Integer> {
       paramLabel = "NODE",
       split = ",",
       description =
-          "The ledger nodes whose data will never come back, if any. Empty their folders before they run again.")
+          "The ledger nodes whose data will never come back, if any. Empty their old folders before those run again.")
   List<String> lost = new ArrayList<>();
 
   @Option(
@@ -328,8 +328,8 @@ public final class VouchCommand implements Callable<Integer> {
     }
     if (!lost.isEmpty()) {
       out.printf(
-          "Empty the data folder of %s before it runs again: its old disk may contradict what these shards decide from now on.%n",
-          String.join(" and of ", lost));
+          "Never run %s on an old data folder, which may contradict what these shards decide from now on. Leave any replacements as they are.%n",
+          String.join(" or ", lost));
     }
   }
 

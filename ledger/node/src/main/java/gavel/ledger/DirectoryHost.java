@@ -17,6 +17,7 @@ import gavel.ledger.proposing.Completion;
 import gavel.ledger.replication.Owner;
 import gavel.ledger.replication.Replica;
 import gavel.ledger.replication.Replicas;
+import gavel.protocol.Epoch;
 import gavel.protocol.directory.ArchiveStatus;
 import gavel.protocol.directory.Control;
 import gavel.protocol.directory.ReplicaStatus;
@@ -115,7 +116,7 @@ final class DirectoryHost implements Host {
             .addAllLearners(raft.membership().getLearnersList())
             .setChanging(!raft.membership().equals(raft.committedMembership()))
             .addAllAwaited(raft.awaited())
-            .setCurrent(raft.leader() == null && archiver.get().recovery().isCurrent(replica))
+            .setCurrent(raft.leader() == null && raft.proven() && !Epoch.isVouched(raft.term()))
             .setCommit(raft.commitIndex())
             .setApplied(replica.state().index())
             .setCommands(replica.commands());

@@ -486,7 +486,7 @@ class LoggedAbsenceTest {
   }
 
   @Test
-  void afterAPowerCutAVouchForCurrentSurvivorsPausesNothing() {
+  void afterAPowerCutAVouchKeepsWhatTheSurvivorsHaveAndPauses() {
     var trio = new Trio(0);
     trio.sale.cutPower();
     trio.startAOn(Disk.CURRENT);
@@ -495,8 +495,34 @@ class LoggedAbsenceTest {
 
     trio.vouchWithout(trio.c);
 
-    trio.assertGoesOnSoon();
+    trio.assertIsPaused();
+    trio.run(SOON_MILLIS);
+    trio.sale.resume();
+    assertThat(trio.sale.view(LOT).getPrice()).isEqualTo(trio.price);
     trio.sale.settleOne();
+  }
+
+  /** The survivors and the archive are then just as if nothing had been lost. */
+  @Test
+  void aVouchPausesIfASurvivorIsACopyFromTheArchivesLastMoment() {
+    var trio = new Trio(0);
+    trio.sale.awaitArchived();
+    trio.sale.store.health = SimStore.Health.DOWN;
+    trio.b.stop(false);
+    SimDisk.Image copy = trio.a.disk.backUp();
+    trio.sale.bid();
+    trio.sale.cutPower();
+    trio.run(1000);
+    trio.sale.store.health = SimStore.Health.UP;
+    trio.a.disk.restore(copy);
+    trio.a.start();
+    trio.b.start();
+    trio.run(5000);
+
+    trio.vouchWithout(trio.c);
+
+    assertThat(trio.sale.view(LOT).getPrice()).as("the last receipt is gone").isEqualTo(trio.price);
+    trio.assertIsPaused();
   }
 
   @Test

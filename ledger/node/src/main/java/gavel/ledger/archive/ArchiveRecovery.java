@@ -3,7 +3,6 @@ package gavel.ledger.archive;
 import gavel.consensus.Raft;
 import gavel.consensus.RaftRole;
 import gavel.ledger.replication.Replica;
-import gavel.ledger.replication.ShardState;
 import gavel.ledger.services.Services;
 import gavel.ports.Deadlines;
 import gavel.ports.Loop;
@@ -148,34 +147,6 @@ public final class ArchiveRecovery {
         .tail()
         .filter(tail -> tail.run().getGeneration() == policy.getGeneration())
         .filter(_ -> found.controls().isNamedBy(policy) && !found.controls().isSealed());
-  }
-
-  /**
-   * Whether a replica's disk is shown to be no old copy: it is proven, or has all of an archive
-   * that was keeping up with it. An earlier vouch must be over, which only the archive can show.
-   */
-  public boolean isCurrent(Replica replica) {
-    Raft raft = replica.raft();
-    boolean vouched = Epoch.isVouched(raft.term());
-    Wait wait = waits.get(replica.shard());
-    Found found = wait == null || isOver(wait) ? null : wait.found;
-    return (raft.proven() && !vouched)
-        || (found != null
-            && presentTail(replica, found)
-                .filter(tail -> !lacks(replica, tail))
-                .filter(
-                    tail -> !vouched || Epoch.of(tail.last().getTerm()) == Epoch.of(raft.term()))
-                .isPresent()
-            && lastStamp(replica) - found.stamp() <= Deadlines.ARCHIVE_IDLE + Deadlines.GAP);
-  }
-
-  private static long lastStamp(Replica replica) {
-    Raft raft = replica.raft();
-    long stamp = 0;
-    for (long at = raft.lastIndex(); stamp == 0 && at > replica.state().index(); at--) {
-      stamp = ShardState.stampOf(raft.entries(at - 1, at, 0).getFirst());
-    }
-    return Math.max(stamp, replica.state().stamp());
   }
 
   /** Whether this disk may be an old copy, which only the store could tell and has yet to. */
