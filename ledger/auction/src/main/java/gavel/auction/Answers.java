@@ -68,12 +68,14 @@ public final class Answers {
       Keys bulkKey = Keys.bulk(command.getSale(), record.getBulk());
       if (workingSet.records.find(bulkKey, Result.parser()) == null) {
         workingSet.records.put(bulkKey, bulk.build());
-        workingSet.storedBytes.add(command.getActor().getHouse(), bulk.build().getSerializedSize());
+        workingSet.storedBytes.add(
+            command.getActor().getHouse(), command.getSale(), bulk.build().getSerializedSize());
       }
     }
     CommandRecord built = record.setResult(rest.build().toByteString()).build();
     workingSet.records.put(key, built);
-    workingSet.storedBytes.add(command.getActor().getHouse(), built.getSerializedSize());
+    workingSet.storedBytes.add(
+        command.getActor().getHouse(), command.getSale(), built.getSerializedSize());
     return built.getSerializedSize();
   }
 

@@ -7,12 +7,16 @@ import static gavel.auction.Saleroom.terms;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import gavel.auction.house.HouseDesk;
 import gavel.auction.state.Cache;
+import gavel.auction.state.Deletions;
 import gavel.auction.state.PastSales;
 import gavel.ports.Packs;
 import gavel.protocol.auction.OwnerCommand;
 import gavel.protocol.auction.PastUnit;
 import gavel.protocol.auction.Settlement;
+import gavel.protocol.house.HouseChange;
+import gavel.protocol.house.HouseCommand;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -93,5 +97,33 @@ class RevivalTest {
       packs.fetched = packs.missed;
     }
     assertThat(machine.past().isRetired(SALE)).isFalse();
+  }
+
+  @Test
+  void aPeriodCountsFromTheCloseOfALotThatOnlyTheBooksHave() {
+    var packs = new OneAtATime();
+    AuctionMachine machine = retire(packs);
+    long day = Deletions.GRACE_MILLIS;
+    Saleroom longer = Saleroom.of(terms(), lot("4"));
+    longer.runUntil(at("20:05:00"));
+    var lost = longer.settlement("4").getSettlement().toBuilder().setClosedAt(room.now + 20 * day);
+    var change = HouseChange.newBuilder().setHouse("north").setRevision(1);
+    change.getRetentionBuilder().setSalesMs(30 * day);
+    var copy = HouseCommand.newBuilder().setCopy(HouseCommand.Copy.newBuilder().addChanges(change));
+    long now = room.now + 21 * day;
+    while (machine.past().isRetired(SALE)) {
+      machine.apply(1, now, machine.past().revival(SALE, 1 << 20));
+    }
+    machine.apply(1, now, List.of(OwnerCommands.booked(lost.build()), HouseDesk.command(copy)));
+    PastUnit unit = PastUnit.newBuilder().setSale(SALE).build();
+    for (int step = 0; step < 100 && machine.past().progress(unit) >= 0; step++) {
+      machine.apply(1, now, List.of(PastSales.retire(unit, 256)));
+    }
+
+    var expire = List.of(HouseDesk.command(HouseCommand.newBuilder().setExpire(SALE)));
+    machine.apply(1, room.now + 49 * day, expire);
+    assertThat(machine.past().isRetired(SALE)).isTrue();
+    machine.apply(1, room.now + 50 * day, expire);
+    assertThat(machine.settledLots(SALE)).isZero();
   }
 }

@@ -3,6 +3,7 @@ package gavel.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
+import gavel.auction.AuctionMachine;
 import gavel.auction.catalogue.ImportSteps;
 import gavel.protocol.auction.Actor;
 import gavel.protocol.auction.Command;
@@ -81,16 +82,42 @@ class HouseAuditTest {
   @Test
   void aShardThatGetsItsFirstSaleAfterAnErasureTakesNoNameForItFromAFile() {
     world.run(10_000);
+    eraseAnn();
+    createSale();
+    requireNoNameFromAFile();
+  }
+
+  @Test
+  void norDoesOneThatCopiedTheErasureInFormat5() {
+    cluster.machines.forEach(machine -> machine.format = 5);
+    world.run(10_000);
+    createSale();
+    eraseAnn();
+    for (Machine machine : cluster.machines) {
+      machine.stop(true);
+      machine.format = AuctionMachine.FORMAT;
+      machine.start();
+      world.run(5_000);
+    }
+    requireNoNameFromAFile();
+  }
+
+  private void eraseAnn() {
     var erasure = HouseChange.newBuilder().setHouse(Messages.HOUSE).setKey("k");
     erasure.getBidderBuilder().setBidder("ann").setErases(true);
     Ask ask = Ask.newBuilder().setChangeHouse(erasure).build();
     this.<Answer>call((router, done) -> router.ask(ask, done));
     world.run(2_000);
+  }
+
+  private void createSale() {
     ByteString create =
         command("create").setPutSale(PlainSale.terms("s", true)).build().toByteString();
     this.<ByteString>call((router, done) -> router.create("s", Messages.HOUSE, create, done));
     world.run(2_000);
+  }
 
+  private void requireNoNameFromAFile() {
     var file = command("file");
     file.getPutBiddersBuilder().setFromFile(true).addBiddersBuilder().setBidder("ann").setName("A");
     ByteString answer = ByteString.EMPTY;

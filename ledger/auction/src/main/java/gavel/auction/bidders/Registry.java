@@ -364,7 +364,8 @@ public final class Registry {
     if (wanted.hasLimit()) {
       state.setLimit(wanted.getLimit());
     }
-    workingSet.storedBytes.add(sale.record().getHouse(), state.build().getSerializedSize());
+    workingSet.storedBytes.add(
+        sale.record().getHouse(), sale.id, state.build().getSerializedSize());
     state.setEdited(Math.max(state.getEdited(), sale.state.getEdits().getBidders()));
     workingSet.history.add(
         sale,

@@ -63,7 +63,7 @@ public final class SaleConditions {
       long now = workingSet.shard.now();
       var kept = Conditions.newBuilder().setVersion(version).setText(text).setAt(now).build();
       workingSet.records.put(Keys.conditions(sale.id, version), kept);
-      workingSet.storedBytes.add(sale.record().getHouse(), kept.getSerializedSize());
+      workingSet.storedBytes.add(sale.record().getHouse(), sale.id, kept.getSerializedSize());
     }
     workingSet.history.add(
         sale,

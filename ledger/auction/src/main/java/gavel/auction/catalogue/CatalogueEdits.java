@@ -303,7 +303,7 @@ public final class CatalogueEdits {
       lot.state.setNoticeAt(spec.getNotice().isEmpty() ? 0 : workingSet.shard.now());
     }
     workingSet.records.put(Keys.spec(sale.id, lot.id()), spec);
-    workingSet.storedBytes.add(sale.record().getHouse(), spec.getSerializedSize());
+    workingSet.storedBytes.add(sale.record().getHouse(), sale.id, spec.getSerializedSize());
   }
 
   private boolean retitles(LotSpec before, LotSpec spec) {

@@ -8,6 +8,7 @@ import gavel.auction.state.Description;
 import gavel.auction.state.Houses;
 import gavel.auction.state.Keys;
 import gavel.auction.state.Sale;
+import gavel.auction.state.StoredBytes;
 import gavel.auction.state.Strikes;
 import gavel.auction.state.WorkingSet;
 import gavel.auction.view.EventFeed;
@@ -43,9 +44,6 @@ import java.util.function.Predicate;
 
 /** The commands and reads that concern a whole house, and not one of its sales. */
 public final class HouseDesk {
-  /** About what a bid takes, with its key. Its house's log counts them already. */
-  private static final long EVENT_BYTES = 128;
-
   private final WorkingSet workingSet;
   private final Houses houses;
   private final Erasures erasures;
@@ -67,7 +65,8 @@ public final class HouseDesk {
 
   public Map<String, Long> storedBytes() {
     Map<String, Long> stored = new TreeMap<>(workingSet.storedBytes.byHouse());
-    stored.replaceAll((house, bytes) -> bytes + EVENT_BYTES * workingSet.history.end(house));
+    stored.replaceAll(
+        (house, bytes) -> bytes + StoredBytes.EVENT_BYTES * workingSet.history.end(house));
     workingSet.trim();
     return stored;
   }
@@ -121,6 +120,7 @@ public final class HouseDesk {
       case EXPIRE -> expire(command.getExpire());
       case REMOVE_ROWS -> workingSet.deletions.removeRows();
       case RESTORED_AT -> workingSet.deletions.renewGrace(command.getRestoredAt());
+      case MARK_ERASURES -> command.getMarkErasures().getChangesList().forEach(houses::markErasure);
       case BODY_NOT_SET -> {}
     }
   }
@@ -179,6 +179,12 @@ public final class HouseDesk {
 
   public HouseState of(String house) {
     return houses.of(house);
+  }
+
+  /** Whether the change is an erasure that no file here would heed. */
+  public boolean lacksMarkOf(HouseChange change) {
+    return change.getBidder().getErasedAt() != 0
+        && !houses.hasErased(change.getHouse(), change.getBidder().getBidder());
   }
 
   public List<HouseChange> subjects(String house) {

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import gavel.protocol.auction.Event;
 import gavel.protocol.auction.PastUnit;
 import gavel.protocol.auction.SaleTerms;
+import gavel.protocol.auction.Settlement;
 import gavel.protocol.auction.store.Packed;
 import gavel.protocol.auction.store.SaleState;
 import gavel.protocol.auction.store.SaleStateOrBuilder;
@@ -54,7 +55,25 @@ public final class Deletions {
 
   /** Whether its house's period is over. Only a settled sale is ever packed. */
   public boolean hasExpired(String id, SaleStateOrBuilder state, Retention kept, long now) {
-    return state.getPacked() && isOver(state, kept, kept.getSalesMs(), now) && !isDisputed(id);
+    return state.getPacked()
+        && isOver(state, kept, kept.getSalesMs(), now)
+        && !isDisputed(id)
+        && now - lastKeptBooking(id) >= kept.getSalesMs();
+  }
+
+  /** A sale that a recovery has left without some lots finished no sooner than those closed. */
+  private long lastKeptBooking(String id) {
+    long[] last = {0};
+    if (workingSet.shard.features().completesDeletions()) {
+      workingSet.records.scan(
+          Keys.keptBookings(id),
+          ByteString.copyFrom(Keys.keptBookings(id).bytes()),
+          (_, value) -> {
+            last[0] = Math.max(last[0], Records.parse(value, Settlement.parser()).getClosedAt());
+            return true;
+          });
+    }
+    return last[0];
   }
 
   public boolean hasExpiredDetails(SaleStateOrBuilder state, Retention kept, long now) {
@@ -90,6 +109,7 @@ public final class Deletions {
     workingSet.history.addLast(sale, event.setType(Event.Type.SALE_DELETED));
     shard.countOpenLots(sale, (int) (sale.closedLots() - sale.state.getLots()));
     new Timers(workingSet).cancelWake(sale);
+    workingSet.storedBytes.giveBack(sale);
     store.dropPacks(PastUnits.sale(sale.id), Packed.getDefaultInstance());
     SaleState was = sale.state.build();
     sale.state
@@ -177,6 +197,7 @@ public final class Deletions {
       store.scanUnpacked(packed, range.from(), range.to(), (key, _) -> unpacked.add(key));
     }
     unpacked.forEach(store::delete);
+    workingSet.storedBytes.giveBackEvents(block.getHouse(), PastUnits.BLOCK_EVENTS);
     store.dropPacks(
         block,
         Packed.newBuilder().setComplete(true).setGone(true).setEpoch(packed.getEpoch()).build());

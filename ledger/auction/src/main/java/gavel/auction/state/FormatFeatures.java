@@ -552,6 +552,14 @@ public record FormatFeatures(
     return format >= 7;
   }
 
+  /**
+   * A period counts from a sale's kept bookings too, a deletion gives its house the room back, and
+   * erasures from before format 6 can be marked.
+   */
+  public boolean completesDeletions() {
+    return format >= 7;
+  }
+
   /** The owner may log {@link Retirements}. */
   public boolean retiresSales() {
     return format >= 6;

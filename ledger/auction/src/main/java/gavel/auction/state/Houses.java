@@ -103,8 +103,28 @@ public final class Houses {
 
   /** Whether the sale's house has ever erased this bidder's name and email. */
   public boolean hasErased(Sale sale, String bidder) {
-    String house = sale.record().getHouse();
+    return hasErased(sale.record().getHouse(), bidder);
+  }
+
+  public boolean hasErased(String house, String bidder) {
     return of(house).getHasBidders() && wordOn(house, bidder).getErasedAt() != 0;
+  }
+
+  /** For one that has been carried out. It erases nothing that has been given since. */
+  public void markErasure(HouseChange change) {
+    if (shard.features().completesDeletions() && all().containsKey(change.getHouse())) {
+      var state = of(change.getHouse()).toBuilder();
+      markErasure(change.getHouse(), state, change.getBidder());
+      save(change.getHouse(), state);
+    }
+  }
+
+  private void markErasure(String house, HouseState.Builder state, HouseBidder bidder) {
+    var word = wordOn(house, bidder.getBidder()).toBuilder().setBidder(bidder.getBidder());
+    records.put(
+        Keys.houseBidder(house, bidder.getBidder()),
+        word.setErasedAt(bidder.getErasedAt()).build());
+    state.setHasBidders(true);
   }
 
   private HouseBidder wordOn(String house, String bidder) {
@@ -436,11 +456,7 @@ public final class Houses {
       shard.state.setErasing(true);
       eraseProfile(Keys.profile(house, bidder.getBidder()));
       if (shard.features().refusesDoubtfulRows()) {
-        var word = wordOn(house, bidder.getBidder()).toBuilder().setBidder(bidder.getBidder());
-        records.put(
-            Keys.houseBidder(house, bidder.getBidder()),
-            word.setErasedAt(bidder.getErasedAt()).build());
-        state.setHasBidders(true);
+        markErasure(house, state, bidder);
       }
     } else {
       records.put(Keys.houseBidder(house, bidder.getBidder()), bidder);

@@ -215,7 +215,11 @@ public final class Keys {
 
   /** The LotSpec that staff last gave. */
   public static Keys spec(String sale, String lot) {
-    return new Keys('D').text(sale).lot(lot);
+    return specs(sale).lot(lot);
+  }
+
+  static Keys specs(String sale) {
+    return new Keys('D').text(sale);
   }
 
   /** A full LogRow. */

@@ -2,6 +2,7 @@ package gavel.auction.state;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Parser;
+import gavel.protocol.auction.LotSpec;
 import gavel.protocol.auction.SaleTerms;
 import gavel.protocol.auction.store.SaleRecord;
 import gavel.protocol.auction.store.SaleState;
@@ -46,6 +47,34 @@ public final class Listings {
     Map<String, Long> counts = new HashMap<>();
     forEach(Keys.saleStates(), SaleState.parser(), (id, it) -> counts.put(id, settledLots(it)));
     return counts;
+  }
+
+  /** Gives each image of every lot with its sale, but for sales of which a pack is missing. */
+  public void forEachImage(BiConsumer<String, String> each) {
+    List<String> sales = new ArrayList<>();
+    forEachHouse((sale, _) -> sales.add(sale));
+    for (String sale : sales) {
+      var _ =
+          workingSet.past.read(
+              () -> {
+                if (!workingSet.deletions.isDeleted(sale)) {
+                  forEachImage(sale, each);
+                }
+                return sale;
+              });
+    }
+  }
+
+  private void forEachImage(String sale, BiConsumer<String, String> each) {
+    workingSet.records.scan(
+        Keys.specs(sale),
+        ByteString.copyFrom(Keys.specs(sale).bytes()),
+        (_, value) -> {
+          Records.parse(value, LotSpec.parser())
+              .getImagesList()
+              .forEach(it -> each.accept(sale, it));
+          return true;
+        });
   }
 
   /** The sales that a recovery has paused, and others that have not retired. */

@@ -316,6 +316,7 @@ public final class WorkingSet {
         bidder.changed = false;
       }
       sale.changedBidders.clear();
+      storedBytes.noteIn(sale);
       saveState(sale);
       sale.inEntry = false;
     }

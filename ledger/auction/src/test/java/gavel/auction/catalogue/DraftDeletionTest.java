@@ -60,4 +60,16 @@ class DraftDeletionTest {
         });
     assertThat(tables).as("its record and state").hasToString("Ss");
   }
+
+  @Test
+  void aDeletedDraftGivesItsHouseTheRoomBack() {
+    Saleroom room = Saleroom.of(Saleroom.terms().setVisibility(SaleTerms.Visibility.DRAFT));
+    for (int n = 0; n < 20; n++) {
+      var lot = Saleroom.lot("" + n).setDescription(n + "x".repeat(8000));
+      accepted(room.send(room.staff().setPutLot(lot)));
+    }
+    assertThat(room.machine.houses().storedBytes().get("north")).isGreaterThan(300_000);
+    accepted(room.send(room.staff().setDeleteSale(true)));
+    assertThat(room.machine.houses().storedBytes().get("north")).isBetween(1L, 30_000L);
+  }
 }

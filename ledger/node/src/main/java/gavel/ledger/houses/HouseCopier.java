@@ -37,6 +37,9 @@ final class HouseCopier {
   /** By house, its revision then. It spares a scan at every tick. */
   private final Map<String, Long> foundNoWebhook = new HashMap<>();
 
+  /** By house, the revision through which this owner has looked for erasures with no mark. */
+  private final Map<String, Long> markedThrough = new HashMap<>();
+
   private int unlogged;
   private boolean reviving;
   private long nextReportAt = Long.MIN_VALUE;
@@ -54,6 +57,7 @@ final class HouseCopier {
       return;
     }
     copy();
+    markOldErasures();
     if (desk.isEmptying()) {
       log(HouseCommand.newBuilder().setRemoveRows(true));
     } else if (desk.isErasing() && !reviving) {
@@ -107,6 +111,36 @@ final class HouseCopier {
         if (copy.getChangesCount() > 0) {
           log(HouseCommand.newBuilder().setCopy(copy));
         }
+      }
+    }
+  }
+
+  /** Before format 6 an erasure left no mark. It reads one page of one house's changes a tick. */
+  private void markOldErasures() {
+    if (!FormatFeatures.of(owner.format()).completesDeletions()) {
+      return;
+    }
+    for (var house : desk.all().entrySet()) {
+      long from = markedThrough.getOrDefault(house.getKey(), 0L);
+      long copied = house.getValue().getRevision();
+      if (from >= copied) {
+        continue;
+      }
+      List<HouseChange> page =
+          services.houseRecords().get().since(house.getKey(), from, CHANGES_A_COMMAND).stream()
+              .filter(it -> it.getRevision() <= copied)
+              .toList();
+      if (!page.isEmpty()) {
+        markedThrough.put(house.getKey(), page.getLast().getRevision());
+        var marks = HouseCommand.Copy.newBuilder();
+        page.stream()
+            .filter(desk::lacksMarkOf)
+            .forEach(
+                it -> marks.addChangesBuilder().setHouse(it.getHouse()).setBidder(it.getBidder()));
+        if (marks.getChangesCount() > 0) {
+          log(HouseCommand.newBuilder().setMarkErasures(marks));
+        }
+        return;
       }
     }
   }
