@@ -34,7 +34,7 @@ Five losses had one shape: a name, a listing or a mark stood in for the pack.
 | Look for the shelf's announcement at each start | The first ledger to move announces it, and the second then finds it |
 | A random id in the store | Whoever copies the whole bucket copies the id, and it says nothing of a file that was cut short |
 
-So a ledger that is moved under the same `--archive` still passes `/readyz`. The renewal is what refuses, and nothing is lost before it.
+So the renewal is what refuses, and nothing is lost before it. A ledger later came to [list its packs at each start](bugs/ready-without-its-cold-packs.md), which needs no way to tell stores apart.
 
 **A member that counts on its store** must stop a sale from being called lost. But it may be wrong too, if it has not met the damage, and then nothing could ever be given up. So the owner's second request makes it read those packs.
 It does not hand them over: an owner with the wrong store would then pull the whole past onto its disk.

@@ -11,6 +11,7 @@ import gavel.ledger.archive.ColdPacks;
 import gavel.ledger.archive.OrderedRestore;
 import gavel.ledger.archive.PackReserve;
 import gavel.ledger.archive.Shelver;
+import gavel.ledger.clocks.ClockJumps;
 import gavel.ledger.clocks.WallClocks;
 import gavel.ledger.disk.Database;
 import gavel.ledger.disk.Disk;
@@ -104,6 +105,7 @@ public final class LedgerNode implements Link.Listener {
   private final OwnCluster cluster;
   private final WalWriter walWriter;
   private final Archiver archiver;
+  private final ClockJumps clockJumps;
   private final LoggedAbsences loggedAbsences;
   private final PeerHeartbeats peerHeartbeats;
   private final PeerMessages peerMessages;
@@ -139,6 +141,7 @@ public final class LedgerNode implements Link.Listener {
     keyspaces.setColdPlace(archive == null ? 0 : archive.cold().place());
     walWriter = new WalWriter(name, disk, recovered, keyspaces, random, settings.segmentBytes());
     Keyspace local = keyspaces.open(Keyspaces.LOCAL);
+    clockJumps = new ClockJumps(local);
     peers = new Peers(name, loop, network, this, peer -> agent().addressOf(peer));
     var snapshots =
         new SnapshotSender(loop, random, disk.database(), peers, settings.snapshotChunkBytes());
@@ -161,6 +164,7 @@ public final class LedgerNode implements Link.Listener {
             random,
             walWriter,
             keyspaces,
+            clockJumps,
             peers,
             publisher,
             () -> Math.min(agent().agreedFormat(), settings.format()),
@@ -468,6 +472,9 @@ public final class LedgerNode implements Link.Listener {
     OptionalLong majority = wallClocks.majority();
     for (Replica replica : replicas.all()) {
       replica.adjustClock(majority);
+      if (replica.clock().isSet() && !replica.clock().isDisputed()) {
+        clockJumps.see(replica.clock().now());
+      }
       replica.setAbandoned(agent.isAbandoned(replica.shard()));
     }
     agent.setSuspectDisk(replicas.diskHealth().isSuspect());

@@ -51,6 +51,9 @@ final class SimStore implements ObjectStore {
   /** The names that it refuses to create. */
   Predicate<String> unwritable = _ -> false;
 
+  /** Whether it says that every write has made a new object. */
+  boolean ignoresConditions;
+
   /** The node, if any, that may read and not write. */
   String readOnlyFor = "";
 
@@ -170,7 +173,7 @@ final class SimStore implements ObjectStore {
     if (unwritable.test(name) || (fallible && readOnly)) {
       throw new IOException("the store is full");
     }
-    return call(() -> seen.putIfAbsent(name, content) == null);
+    return call(() -> seen.putIfAbsent(name, content) == null || ignoresConditions);
   }
 
   @Override

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.protocol.directory.Ask;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Objects;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -61,5 +62,23 @@ class ArchiveExpiryTest {
     sale.operator.ask(sale.owner().name, renew, _ -> {});
     sale.world.run(2000);
     sale.awaitArchived();
+  }
+
+  @Test
+  void clocksThatJumpYearsAheadLeaveTheTimeBeforeThatToRestore() throws IOException {
+    long price = sale.bid();
+    sale.awaitArchived();
+    long until = sale.world.time();
+    long ahead = Duration.ofDays(1000).toMillis();
+    sale.world.run(1000);
+    sale.machines.forEach(it -> it.clockStep = ahead);
+    sale.cluster.gateways.forEach(it -> it.clockError = ahead);
+    sale.world.run(KEEP_MILLIS * 3 / 2);
+    sale.machines.forEach(it -> it.clockStep = 0);
+    sale.cluster.gateways.forEach(it -> it.clockError = 0);
+    sale.loseEveryDisk();
+
+    sale.finish(sale.machines, sale.claim(sale.machines, until));
+    assertThat(sale.view(LOT).getPrice()).isEqualTo(price);
   }
 }

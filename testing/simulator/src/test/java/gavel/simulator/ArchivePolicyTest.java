@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.protocol.directory.Ask;
 import gavel.protocol.directory.ReplicaStatus;
+import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -95,6 +96,22 @@ class ArchivePolicyTest {
 
     var renew = Ask.newBuilder().setRenewArchive(Ask.Empty.getDefaultInstance());
     sale.operator.ask(sale.owner().name, renew, _ -> {});
+    sale.await(() -> sale.isBooked(closed));
+  }
+
+  @Test
+  void aStoreThatIgnoresConditionalWritesIsNotTakenAndTheStatusSaysSo() {
+    var sale =
+        new ArchivedSale(
+            21,
+            3,
+            it -> Objects.requireNonNull(it.machines.getFirst().store).ignoresConditions = true);
+    Lot closed = sale.closeOne();
+    sale.world.run(A_WHILE_MILLIS);
+    assertThat(sale.isBooked(closed)).isFalse();
+    assertThat(sale.owners()).anyMatch(it -> it.getTrouble().contains("overwrites an object"));
+
+    sale.store.ignoresConditions = false;
     sale.await(() -> sale.isBooked(closed));
   }
 }

@@ -20,10 +20,13 @@ import gavel.protocol.house.HouseChange;
 import gavel.protocol.house.Retention;
 import gavel.routing.Outcome;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -549,5 +552,74 @@ class ColdStoreTest {
     site.cluster.requireEqualReplicas();
     site.sale.awaitArchived();
     ArchiveAudit.of(site.sale.store).requireCloses(site.cluster.receiver.export());
+  }
+
+  private static boolean isReady(Machine machine) {
+    return Objects.requireNonNull(machine.running()).node().agent().ready();
+  }
+
+  @Test
+  void aNodeIsNeverReadyOnAStoreUnderTheSameNameThatLacksAPack() {
+    PastSite site = cold(21);
+    SimStore other = copyOfThePast(site, site.sale.store.address);
+    var late = other.objects.pollLastEntry();
+    other.extraMillis = 2000;
+    Machine moved = site.machines.getFirst();
+    moved.store = other;
+    restart(moved);
+    assertThat(site.world.poll(() -> isReady(moved), 20_000)).isFalse();
+
+    other.objects.put(late.getKey(), late.getValue());
+    site.sale.await(() -> isReady(moved));
+  }
+
+  @Test
+  void anOldDiskSaysAtOnceThatItsPacksHaveBeenDeleted() {
+    PastSite site = cold(22, store -> store.keepMillis = 8000);
+    Machine survivor = site.machines.getFirst();
+    SimDisk.Image old = survivor.disk.backUp();
+    var first = shelved(site, "/past/").keySet();
+    site.adjustAndAwaitBooking();
+    site.sale.await(() -> first.stream().noneMatch(site.sale.store.objects::containsKey));
+
+    site.sale.cutPower();
+    survivor.disk.restore(old);
+    survivor.start();
+    site.world.run(2000);
+    assertThat(Cluster.replicasOn(survivor)).anyMatch(ReplicaStatus::getLacksPacks);
+  }
+
+  private static void setClocks(PastSite site, Duration ahead) {
+    site.machines.forEach(it -> it.clockStep = ahead.toMillis());
+    site.cluster.gateways.forEach(it -> it.clockError = ahead.toMillis());
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void clocksThatJumpYearsAheadDeleteNothingForAMonth(boolean atAStart) {
+    PastSite site = cold(23);
+    var replaced = shelved(site, "/past/").keySet();
+    site.adjustAndAwaitBooking();
+    keep(site, Retention.newBuilder().setSalesMs(Duration.ofDays(400).toMillis()));
+    setClocks(site, Duration.ofHours(2));
+    site.world.run(15_000);
+    Set<String> before = site.sale.archivedObjects();
+    assertThat(before).containsAll(replaced);
+
+    Duration ahead = Duration.ofDays(1000);
+    if (atAStart) {
+      site.sale.cutPower();
+    }
+    setClocks(site, ahead);
+    site.machines.stream().filter(it -> it.running() == null).forEach(Machine::start);
+    site.world.run(15_000);
+    assertThat(site.isDeleted()).isFalse();
+    assertThat(site.sale.store.objects.keySet()).containsAll(before);
+
+    for (int hours = 0; hours <= 31 * 24; hours += 40) {
+      setClocks(site, ahead.plusHours(hours + 40));
+      site.world.run(1000);
+    }
+    site.sale.await(site::isDeleted);
   }
 }

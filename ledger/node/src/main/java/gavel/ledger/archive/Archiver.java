@@ -305,6 +305,7 @@ public final class Archiver {
         .run(
             () -> {
               own.store().prepare();
+              Controls.probe(own.store(), names);
               Controls.adopt(own.store(), names, policy);
               return Change.newBuilder().setArchive(policy).build().toByteString();
             },
@@ -322,9 +323,12 @@ public final class Archiver {
     ShardArchiver directory = shards.get(Shards.DIRECTORY);
     if (loop.millis() >= nextExpiry && open.isOpen() && directory != null) {
       long rest = open.archive.expiryMillis();
+      long now = directory.time();
+      if (!services.clockJumps().allowsDeleting(now)) {
+        return;
+      }
       nextExpiry = Long.MAX_VALUE;
       var expiry = new Expiry(open.archive.store(), open.names);
-      long now = directory.time();
       open.archive
           .background()
           .run(

@@ -25,10 +25,12 @@ import java.util.TreeSet;
  * unbound-SHARD-TOKEN            a vouch has begun, so no absence of a lower token holds
  * sealed                         a restore has shut everyone out
  * call-ID, answer-ID             a restore asks whether any node is at work, and one is
+ * probe                          written twice, to try the store's conditional writes
  * </pre>
  */
 final class Controls {
   private static final String SEALED = "sealed";
+  private static final String PROBE = "probe";
 
   private record Fenced(long generation, long shard) {}
 
@@ -68,6 +70,14 @@ final class Controls {
 
   static void adopt(ObjectStore store, ObjectNames names, ArchivePolicy policy) throws IOException {
     store.create(nameOf(policy, names), ByteString.EMPTY);
+  }
+
+  /** Fails unless the store keeps the first of two writes. It writes only an empty object. */
+  static void probe(ObjectStore store, ObjectNames names) throws IOException {
+    create(store, names, PROBE);
+    if (create(store, names, PROBE)) {
+      throw new IOException("the store overwrites an object when it is asked only to create one");
+    }
   }
 
   static String nameOf(ArchivePolicy policy, ObjectNames names) {

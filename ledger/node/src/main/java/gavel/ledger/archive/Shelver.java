@@ -62,6 +62,7 @@ public final class Shelver {
   private final Loop loop;
   private final long restMillis;
   private final Map<Integer, Long> dueAt = new HashMap<>();
+  private final ColdListing listing;
   private boolean working;
 
   /** A replica's rounds are {@code restMillis} apart. */
@@ -71,10 +72,12 @@ public final class Shelver {
     this.services = services;
     this.restMillis = restMillis;
     loop = services.loop();
+    listing = new ColdListing(archive);
   }
 
   public void tick() {
     for (Replica replica : services.replicas().get()) {
+      listing.begin(replica, archiver.clusterId());
       long due =
           dueAt.computeIfAbsent(
               replica.shard(), _ -> loop.millis() + restMillis / FIRST_ROUND_SOONER);
@@ -232,6 +235,9 @@ public final class Shelver {
     int shard = round.replica.shard();
     long epoch = Epoch.of(round.replica.raft().term());
     long now = round.replica.clock().now();
+    if (!services.clockJumps().allowsDeleting(now)) {
+      return;
+    }
     Map<ByteString, Long> unusedAt =
         bay.unused().stream()
             .filter(note -> note.epoch() == epoch)

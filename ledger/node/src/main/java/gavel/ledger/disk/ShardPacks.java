@@ -66,6 +66,7 @@ public final class ShardPacks implements Packs {
   private long savedAudit;
 
   private long doubts;
+  private boolean listed;
 
   /** Marks that were made for another place, such as another store or secret, do not count. */
   ShardPacks(Keyspace keyspace, long place) {
@@ -194,6 +195,15 @@ public final class ShardPacks implements Packs {
 
   public boolean isDoubted(ByteString id) {
     return copyOf(id) == Copy.DOUBTED;
+  }
+
+  /** Whether this process has looked in its store for the cold ones, if it can have any. */
+  public boolean isListed() {
+    return listed || place == 0;
+  }
+
+  public void setListed() {
+    listed = true;
   }
 
   /** An audit during which this rose has proved nothing. */

@@ -8,6 +8,7 @@ import gavel.ledger.publishing.Watches;
 import gavel.ledger.replication.Application;
 import gavel.ledger.replication.Owner;
 import gavel.ledger.replication.Replica;
+import gavel.ledger.replication.ShardState;
 import gavel.ledger.services.Services;
 import gavel.ports.StateMachine;
 import gavel.protocol.directory.ReplicaStatus;
@@ -45,7 +46,9 @@ public final class AuctionApplication implements Application {
     AuctionMachine auction = auctionOf(replica);
     status.setFormat(auction.format()).addAllHeldHouses(auction.heldHouses().getHousesList());
     status.setAwaitsBooks(auction.awaitsBooks() || status.getHeldHousesCount() > 0);
-    status.setLateCloses(lateCloses).setLacksPacks(replica.state().lacksPacks());
+    ShardState state = replica.state();
+    boolean unlisted = state.machine().lastPack() > 0 && !state.packs().isListed();
+    status.setLateCloses(lateCloses).setLacksPacks(unlisted || state.lacksPacks());
     if (replica.owner() instanceof AuctionOwner owner) {
       owner.describe(status);
     }

@@ -112,6 +112,9 @@ public final class Retirer {
     if (next.units.isEmpty() && next.expired.isEmpty()) {
       walk(next);
     }
+    if (!services.clockJumps().allowsDeleting(next.replica.clock().now())) {
+      next.expired.clear();
+    }
     if (next.units.isEmpty() && !next.expired.isEmpty()) {
       expire(next, next.expired.remove());
       return;
@@ -160,7 +163,10 @@ public final class Retirer {
   private void walk(Owned shard) {
     PastSales.Walk walk = shard.walk == null ? shard.past.walk() : shard.walk;
     long now = shard.replica.clock().now();
-    walk.step(now - settings.afterMillis(), Math.min(now, shard.replica.wallTime()))
+    // A sale that counts as expired is not offered for packing.
+    long agesAt =
+        services.clockJumps().allowsDeleting(now) ? Math.min(now, shard.replica.wallTime()) : 0;
+    walk.step(now - settings.afterMillis(), agesAt)
         .forEach(unit -> shard.units.add(Begun.of(unit)));
     shard.expired.addAll(walk.takeExpired());
     shard.walk = walk.isOver() ? null : walk;

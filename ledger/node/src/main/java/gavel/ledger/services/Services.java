@@ -1,6 +1,7 @@
 package gavel.ledger.services;
 
 import gavel.directory.HouseRecords;
+import gavel.ledger.clocks.ClockJumps;
 import gavel.ledger.disk.Keyspaces;
 import gavel.ledger.disk.WalWriter;
 import gavel.ledger.peers.Peers;
@@ -27,6 +28,7 @@ public record Services(
     RandomGenerator random,
     WalWriter walWriter,
     Keyspaces keyspaces,
+    ClockJumps clockJumps,
     Peers peers,
     Publisher publisher,
     IntSupplier agreedFormat,
