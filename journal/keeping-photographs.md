@@ -19,4 +19,4 @@ A backup copies the store after the shards, so it has every photograph that its 
 
 **Cost.** An upload makes two writes, and gets 503 while the archive's store is down. Backups grow by the size of the store.
 
-**What remains.** A gateway cannot learn the archive's address from the ledgers, so one without `--archive` only logs a warning. `gavel restore --check` does not read photographs, and a copy whose bytes have rotted is served as it is.
+**What remains.** A copy whose bytes have rotted is served as it is. [Two other gaps](bugs/check-did-not-read-photographs.md) were closed later.

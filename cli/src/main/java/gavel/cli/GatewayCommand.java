@@ -12,7 +12,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -92,8 +91,6 @@ final class GatewayCommand implements Callable<Integer> {
     }
     ObjectStore store = Stores.openPlain(photographs);
     if (archive == null) {
-      LoggerFactory.getLogger(GatewayCommand.class)
-          .warn("with no --archive, photographs since the last backup are lost with their store");
       return store;
     }
     var both = new ArchivedPhotographs(store, Stores.openPlain(archive));

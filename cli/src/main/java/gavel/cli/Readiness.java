@@ -34,6 +34,10 @@ final class Readiness implements AutoCloseable {
     return ledgersAre(NodeView::getCaughtUp);
   }
 
+  boolean takesNewSales() {
+    return ledgers.survey().takesNewSales();
+  }
+
   boolean ledgersReady() {
     return started.stream()
         .filter(node -> node.role() == Role.LEDGER)

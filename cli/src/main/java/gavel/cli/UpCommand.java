@@ -108,6 +108,10 @@ final class UpCommand implements Callable<Integer> {
           USUAL_CATCH_UP, whileAllRun(cluster, processes, readiness::ledgersCaughtUp))) {
         System.out.println("Some ledgers are still catching up; see: " + folder.command("status"));
       }
+      if (!Poll.until(USUAL_CATCH_UP, readiness::takesNewSales)) {
+        System.out.println(
+            "New sales wait for the recovery to end; see: " + folder.command("status"));
+      }
       // A restarted cluster has bidders waiting. A new one may as well have every shard first.
       if (isNew) {
         Poll.until(USUAL_FOUNDING, readiness::ledgersReady);

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.Map;
 import javax.imageio.ImageIO;
 import org.junit.jupiter.api.AfterEach;
@@ -46,11 +47,24 @@ class PhotographsIT {
     Path backup = temp.resolve("backup");
     assertThat(gavel("backup", backup, "--dir", dir).succeeded()).contains("photographs: 3");
 
+    Path copy = onlyFile(dir.resolve("archive/photographs"), "-small.jpg");
+    byte[] whole = Files.readAllBytes(copy);
+    Files.write(copy, Arrays.copyOf(whole, whole.length / 2));
+    // The archive has the lot's images a moment after they are confirmed.
+    String said = check(dir);
+    for (int tries = 0; tries < 20 && said.contains("has every photograph"); tries++) {
+      said = check(dir);
+    }
+    assertThat(said).contains("photographs of the sales [spring]");
+    Files.write(copy, whole);
+    assertThat(check(dir)).contains("has every photograph");
+
     // A gateway keeps what it has served, so each step asks for another size.
     lose(folder.photographsDir());
     assertThat(isServed(large)).isTrue();
 
     lose(dir.resolve("archive/photographs"));
+    assertThat(check(dir)).contains("photographs of the sales [spring]");
     Files.createDirectory(folder.photographsDir());
     String medium = large.replace("large", "medium");
     assertThat(isServed(medium)).isFalse();
@@ -63,7 +77,22 @@ class PhotographsIT {
     lose(folder.dataDir("ledger-1"));
     assertThat(gavel("restore", backup, "--dir", dir).succeeded()).contains("lacked 3");
     gavel("up", "--dir", dir, "--detach").succeeded();
+    var impatient = new ApiClient(gateway, folder.read().staffToken()).keyed("autumn");
+    var autumn =
+        impatient.sendJson("PUT", "/v1/sales/autumn", Map.of("title", "A", "currency", "GBP"));
+    assertThat(autumn.ok()).as("a new sale, as soon as it is up: %s", autumn).isTrue();
     assertThat(isServed(large.replace("large", "small"))).isTrue();
+  }
+
+  private static String check(Path dir) throws Exception {
+    return gavel("restore", "--archive", dir.resolve("archive"), "--check", "--dir", dir)
+        .succeeded();
+  }
+
+  private static Path onlyFile(Path folder, String ending) throws IOException {
+    try (var files = Files.walk(folder)) {
+      return files.filter(it -> it.toString().endsWith(ending)).findAny().orElseThrow();
+    }
   }
 
   private void lose(Path folder) throws IOException {

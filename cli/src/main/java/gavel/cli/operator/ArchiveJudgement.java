@@ -38,6 +38,7 @@ final class ArchiveJudgement {
   private final List<String> unarchived;
   private final String unasked;
   private final boolean allBooksGivenUp;
+  private final PhotographCheck photographs = new PhotographCheck();
   private @Nullable Trial trial;
 
   /** The receiver must have been asked before the archive was read, since both may be growing. */
@@ -158,6 +159,20 @@ final class ArchiveJudgement {
     return lines;
   }
 
+  /**
+   * For a check. A lack fails nothing, since a restore needs no photograph, and staff can type the
+   * address of one that never was.
+   */
+  String remarkOnPhotographs(ObjectStore plain) throws IOException {
+    trial();
+    List<String> sales = photographs.salesThatLackSome(plain);
+    return sales.isEmpty()
+        ? "The archive has every photograph that a lot names."
+        : ("The archive lacks a whole copy of some photographs of the sales %s. Delete any broken"
+                + " file under photographs/ there, and restart a gateway that has --archive.")
+            .formatted(abridged(sales));
+  }
+
   /** Loads every shard as a restore would, and keeps none. */
   Trial trial() throws IOException {
     if (trial == null) {
@@ -205,6 +220,9 @@ final class ArchiveJudgement {
                     : PackSources.NONE;
             var auction = (AuctionMachine) state.machine();
             Map<String, Long> settled = auction.listings().settledLots();
+            if (options.check) {
+              auction.listings().forEachImage(photographs::add);
+            }
             workspace.await(workspace.keyspaces()::makeDurable);
             workspace.keyspaces().discard(state.keyspace());
             workspace.keyspaces().discardPacks(shard.getShard());

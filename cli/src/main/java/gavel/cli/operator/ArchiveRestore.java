@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A restore from the archive, or its rehearsal: what to restore, the seal and the claim. */
 final class ArchiveRestore {
-  private static final Duration TIMEOUT = Duration.ofSeconds(30);
+  static final Duration TIMEOUT = Duration.ofSeconds(30);
 
   /** The nodes of the new cluster. */
   interface Destination extends AutoCloseable {
@@ -124,6 +124,7 @@ final class ArchiveRestore {
     }
     ArchiveJudgement.Trial trial = judgement.trial();
     judgement.remarks().forEach(out::println);
+    out.println(judgement.remarkOnPhotographs(Stores.openPlain(url)));
     out.printf(
         "Cluster %s can be restored, %s. Shards: %d, sales: %d, last entry: %s.%n",
         cluster,

@@ -10,6 +10,7 @@ import gavel.ports.Background;
 import gavel.ports.PackIds;
 import gavel.protocol.directory.BackupPart;
 import gavel.protocol.directory.Pairs;
+import gavel.storage.archive.PatientStore;
 import gavel.storage.archive.SideBySide;
 import gavel.storage.archive.Stores;
 import java.io.EOFException;
@@ -34,7 +35,8 @@ final class BackedUpPacks {
   BackedUpPacks(String url, Secrets secrets, String cluster) throws IOException {
     Stores.requireLedgersUser(url, cluster);
     String edition = Stores.cold(url, secrets.archive(), false).edition();
-    usual = new Shelf(Stores.open(url, secrets.archive()), cluster, edition);
+    var store = new PatientStore(Stores.open(url, secrets.archive()), ArchiveRestore.TIMEOUT);
+    usual = new Shelf(store, cluster, edition);
   }
 
   /** Returns how many it has. */

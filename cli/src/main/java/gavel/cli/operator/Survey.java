@@ -4,6 +4,7 @@ import gavel.directory.Overview;
 import gavel.directory.Shards;
 import gavel.directory.Vouching;
 import gavel.ports.CellNames;
+import gavel.protocol.Epoch;
 import gavel.protocol.directory.Answer;
 import gavel.protocol.directory.ClusterStatus;
 import gavel.protocol.directory.NodeRecord;
@@ -27,6 +28,7 @@ public final class Survey {
   private final List<ShardRecord> shards;
   private final int replicas;
   private final String ownerZone;
+  private final boolean reconciled;
   private final String clusterId;
 
   Survey(List<NodeStatus> answered, Answer.Inspection newest) {
@@ -41,6 +43,7 @@ public final class Survey {
     clusterId = newest.getStatus().getClusterId();
     replicas = newest.getPolicy().getReplicas();
     ownerZone = newest.getPolicy().getOwnerZone();
+    reconciled = newest.getPolicy().getReconciledIn() >= Epoch.of(newest.getStatus().getRevision());
   }
 
   /** Any other process under that name is a second one, which is about to stop. */
@@ -174,6 +177,11 @@ public final class Survey {
           shard, view(shard).map(it -> List.copyOf(it.getHeldHousesList())).orElse(List.of()));
     }
     return holds;
+  }
+
+  /** False until the directory knows every sale again after a recovery. */
+  public boolean takesNewSales() {
+    return reconciled;
   }
 
   boolean hasOwner(int shard) {

@@ -25,7 +25,8 @@ public interface ObjectStore {
 
   /** Opens stores of a kind whose client is loaded only on demand. */
   interface Provider {
-    ObjectStore open(String url);
+    /** With {@code repeats}, a call repeats what its store asks clients to repeat. */
+    ObjectStore open(String url, boolean repeats);
   }
 
   /** Makes the place for a new archive, where that takes anything. */

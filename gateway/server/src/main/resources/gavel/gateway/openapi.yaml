@@ -1098,7 +1098,7 @@ paths:
       operationId: matchPhotographs
       tags: [Lots]
       summary: Find the lots that files are for, by their names
-      description: It saves nothing. A gateway without a store answers 409 no_photograph_store.
+      description: It saves nothing. A gateway without a store, or without the cluster's archive, answers 409 no_photograph_store.
       security: [bearer: [admin]]
       requestBody:
         required: true

@@ -9,6 +9,7 @@ import gavel.protocol.directory.HouseHome;
 import gavel.protocol.directory.HouseIds;
 import gavel.protocol.directory.HousePrefix;
 import gavel.protocol.directory.ListRevocations;
+import gavel.protocol.directory.Policy;
 import gavel.protocol.directory.Revocation;
 import gavel.protocol.house.HouseBidder;
 import gavel.protocol.house.HouseChange;
@@ -190,9 +191,10 @@ final class HouseRequests {
     Supplier<Answer> page =
         () -> {
           var house = records.houses().read(read).toBuilder();
-          return Answer.newBuilder()
-              .setHouse(house.setRehearsal(Recoveries.mayBeRehearsal(records.policy())))
-              .build();
+          Policy policy = records.policy();
+          house.setRehearsal(Recoveries.mayBeRehearsal(policy));
+          house.setHasArchive(policy != null && !policy.getArchive().getId().isEmpty());
+          return Answer.newBuilder().setHouse(house).build();
         };
     if (read.hasBidders() || read.hasHistory() || read.hasWebhooks()) {
       lists.read(read.getHouse(), reply, page);

@@ -10,15 +10,18 @@ import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
 import software.amazon.awssdk.http.urlconnection.UrlConnectionHttpClient;
 import software.amazon.awssdk.regions.Region;
+import software.amazon.awssdk.retries.api.RetryStrategy;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
+import software.amazon.awssdk.services.s3.model.S3Exception;
 
 /** Opens {@code s3://BUCKET/PREFIX}, with the endpoint and credentials that AWS's tools take. */
 public final class S3Provider implements ObjectStore.Provider {
+  private static final int CONFLICT = 409;
   private static final Duration SILENCE = Duration.ofMillis(Deadlines.STORE_CALL);
 
   @Override
-  public ObjectStore open(String url) {
+  public ObjectStore open(String url, boolean repeats) {
     URI uri = URI.create(url);
     if (uri.getAuthority() == null) {
       throw new IllegalArgumentException(url + " names no bucket; write s3://BUCKET/PREFIX");
@@ -33,21 +36,30 @@ public final class S3Provider implements ObjectStore.Provider {
             .region(Region.of(environment.getOrDefault("AWS_REGION", "us-east-1")))
             .crossRegionAccessEnabled(!hasEndpoint(environment))
             .forcePathStyle(hasEndpoint(environment));
-    return open(uri, reaching, SILENCE);
+    return open(uri, reaching, SILENCE, repeats);
   }
 
-  static ObjectStore open(URI uri, S3ClientBuilder reaching, Duration silence) {
+  static ObjectStore open(URI uri, S3ClientBuilder reaching, Duration silence, boolean repeats) {
     S3Client client =
         reaching
-            // Objects carry their own checks, and not every store knows the newer kinds.
+            // Each write carries its MD5, and not every store knows the newer kinds.
             .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
             .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
-            .overrideConfiguration(it -> it.retryStrategy(AwsRetryStrategy.doNotRetry()))
+            .overrideConfiguration(
+                it -> it.retryStrategy(repeats ? repeating() : AwsRetryStrategy.doNotRetry()))
             .httpClientBuilder(
                 UrlConnectionHttpClient.builder().connectionTimeout(silence).socketTimeout(silence))
             .build();
     String prefix = uri.getPath().replaceAll("^/+|/+$", "");
     return new S3Store(client, uri.getAuthority(), prefix.isEmpty() ? "" : prefix + "/", silence);
+  }
+
+  /** The usual strategy leaves out the conflict of two conditional writes. */
+  private static RetryStrategy repeating() {
+    return AwsRetryStrategy.standardRetryStrategy().toBuilder()
+        .retryOnException(
+            it -> it instanceof S3Exception refusal && refusal.statusCode() == CONFLICT)
+        .build();
   }
 
   private static boolean hasEndpoint(Map<String, String> environment) {

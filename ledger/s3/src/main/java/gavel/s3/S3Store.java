@@ -19,10 +19,12 @@ import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
+import software.amazon.awssdk.services.s3.model.PutObjectRequest;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 import software.amazon.awssdk.services.s3.model.S3Object;
+import software.amazon.awssdk.utils.Md5Utils;
 
-/** Objects under one prefix of a bucket. It makes one attempt, and its callers repeat it. */
+/** Objects under one prefix of a bucket. */
 record S3Store(S3Client client, String bucket, String root, Duration silence)
     implements ObjectStore {
   private static final int PRECONDITION_FAILED = 412;
@@ -39,10 +41,16 @@ record S3Store(S3Client client, String bucket, String root, Duration silence)
     var body =
         RequestBody.fromContentProvider(
             content::newInput, content.size(), "application/octet-stream");
+    var request =
+        PutObjectRequest.builder()
+            .bucket(bucket)
+            .key(root + name)
+            .ifNoneMatch("*")
+            // A bucket with a default Object Lock refuses a write that has no checksum.
+            .contentMD5(Md5Utils.md5AsBase64(content.newInput()))
+            .build();
     try {
-      call(
-          content.size(),
-          () -> client.putObject(it -> it.bucket(bucket).key(root + name).ifNoneMatch("*"), body));
+      call(content.size(), () -> client.putObject(request, body));
       return true;
     } catch (IOException e) {
       if (e.getCause() instanceof S3Exception refusal
@@ -56,11 +64,20 @@ record S3Store(S3Client client, String bucket, String root, Duration silence)
   @Override
   public ByteString get(String name) throws IOException {
     try {
-      return UnsafeByteOperations.unsafeWrap(
+      var answer = call(0, () -> client.getObject(it -> it.bucket(bucket).key(root + name)));
+      Long length = answer.response().contentLength();
+      byte[] content =
           call(
-                  OBJECT_BYTES,
-                  () -> client.getObjectAsBytes(it -> it.bucket(bucket).key(root + name)))
-              .asByteArrayUnsafe());
+              length == null ? OBJECT_BYTES : length,
+              () -> {
+                try (answer) {
+                  return answer.readAllBytes();
+                }
+              });
+      if (length != null && content.length != length) {
+        throw new IOException("the store's answer for " + name + " was cut short");
+      }
+      return UnsafeByteOperations.unsafeWrap(content);
     } catch (IOException e) {
       throw e.getCause() instanceof NoSuchKeyException
           ? new DamagedException(name + " is missing")

@@ -13,6 +13,10 @@ final class LocalStores {
   private LocalStores() {}
 
   static ObjectStore open(int port, String url, Duration silence) {
+    return open(port, url, silence, false);
+  }
+
+  static ObjectStore open(int port, String url, Duration silence, boolean repeats) {
     var reaching =
         S3Client.builder()
             .region(Region.US_EAST_1)
@@ -20,6 +24,6 @@ final class LocalStores {
             .forcePathStyle(true)
             .credentialsProvider(
                 StaticCredentialsProvider.create(AwsBasicCredentials.create("dummy", "dummy")));
-    return S3Provider.open(URI.create(url), reaching, silence);
+    return S3Provider.open(URI.create(url), reaching, silence, repeats);
   }
 }

@@ -10,6 +10,8 @@ import gavel.gateway.photographs.PhotographStore;
 import gavel.gateway.photographs.Size;
 import gavel.protocol.auction.LotPage;
 import gavel.protocol.auction.Query;
+import gavel.protocol.directory.Ask;
+import gavel.protocol.house.ReadHouse;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import java.util.List;
@@ -39,7 +41,27 @@ final class PhotographRoutes {
 
   /** The revision is read first, so that it is no newer than any lot. */
   static void match(ApiCall call) {
-    call.withSale(sale -> match(call, sale.getRevision()));
+    call.withSale(sale -> ifKeptSafely(call, () -> match(call, sale.getRevision())));
+  }
+
+  /** A restore from the archive would lack what a gateway with no way to it had confirmed. */
+  private static void ifKeptSafely(ApiCall call, Runnable next) {
+    if (!call.lane().photographs().lacksArchive()) {
+      next.run();
+      return;
+    }
+    var read = ReadHouse.newBuilder().setHouse(call.request().caller().house());
+    call.ask(
+        Ask.newBuilder().setReadHouse(read).build(),
+        answer -> {
+          if (answer.getHouse().getHasArchive()) {
+            throw new Problem(
+                409,
+                "no_photograph_store",
+                "start every gateway with the ledgers' --archive to keep photographs");
+          }
+          next.run();
+        });
   }
 
   private static void match(ApiCall call, long revision) {
@@ -114,6 +136,10 @@ final class PhotographRoutes {
   }
 
   static void attach(ApiCall call) {
+    ifKeptSafely(call, () -> attachKept(call));
+  }
+
+  private static void attachKept(ApiCall call) {
     PhotographStore store = call.lane().photographs();
     List<Images.Upload> uploads =
         call.request().fields().only("photographs").objects("photographs", MAX_OF_A_LOT).stream()

@@ -1,6 +1,7 @@
 package gavel.gateway.photographs;
 
 import com.google.protobuf.ByteString;
+import gavel.gateway.json.Problem;
 import gavel.ports.ObjectStore;
 import java.io.IOException;
 import java.time.Duration;
@@ -69,6 +70,19 @@ public final class ArchivedPhotographs implements ObjectStore {
   @Override
   public long scarceRoom() throws IOException {
     return Math.min(store.scarceRoom(), archived.scarceRoom());
+  }
+
+  /** Whether the archive has every size of a photograph, each as a whole file. */
+  public static boolean isWholeIn(ObjectStore archive, String id) throws IOException {
+    try {
+      for (Size size : Size.values()) {
+        Jpeg.withoutMetadata(
+            new Folder(archive).get(PhotographNames.of(id, size)).toByteArray(), size);
+      }
+      return true;
+    } catch (DamagedException | Problem _) {
+      return false;
+    }
   }
 
   /** Gives each of the two what only the other has, and returns how many copies that took. */

@@ -7,6 +7,7 @@ import java.net.URLEncoder;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -70,6 +71,11 @@ public final class Images {
       }
     }
     return images;
+  }
+
+  /** The id in the store of an image that was uploaded. */
+  public static Optional<String> idOf(String image) {
+    return Optional.of(image).filter(UPLOADED.asMatchPredicate()).map(it -> it.split("/", 4)[2]);
   }
 
   /** The files that a lot has been sent, or that the catalogue names for it. */

@@ -82,6 +82,11 @@ public final class PhotographStore {
     return objects;
   }
 
+  /** Whether it has a store, and keeps no copies in an archive. */
+  public boolean lacksArchive() {
+    return objects != null && !(objects instanceof ArchivedPhotographs);
+  }
+
   /** Returns whether that copy is new. One that is there already stays as it is. */
   public boolean keep(String house, String id, Size size, byte[] jpeg) {
     var clean = UnsafeByteOperations.unsafeWrap(Jpeg.withoutMetadata(jpeg, size));

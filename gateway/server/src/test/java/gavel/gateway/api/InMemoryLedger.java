@@ -103,6 +103,8 @@ final class InMemoryLedger implements Loop, Network {
 
   private HouseHome home = HouseHome.getDefaultInstance();
 
+  boolean hasArchive;
+
   private record Task(long due, long order, Runnable work) {}
 
   private final MemoryStore store = new MemoryStore();
@@ -305,7 +307,9 @@ final class InMemoryLedger implements Loop, Network {
       answer.setHome(home);
     } else if (control.getAsk().hasReadHouse()) {
       ReadHouse read = control.getAsk().getReadHouse();
-      addShard(answer.setHouse(directory.houses().read(read)), read.getHouse());
+      addShard(
+          answer.setHouse(directory.houses().read(read).toBuilder().setHasArchive(hasArchive)),
+          read.getHouse());
     } else if (control.getAsk().hasRevoke()) {
       answer.setRevocation(revoke(control.getAsk().getRevoke()));
     } else {

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
 import gavel.gateway.auth.Role;
+import gavel.gateway.photographs.ArchivedPhotographs;
 import gavel.gateway.photographs.MemoryStore;
 import java.awt.image.BufferedImage;
 import java.io.ByteArrayOutputStream;
@@ -310,5 +311,17 @@ class PhotographsApiTest extends ApiFixture {
     put("/v1/sales/others", other, "{'title':'T','currency':'GBP','kind':'live'}").is(201);
     send("POST", "/v1/sales/others/photographs/" + hash("0") + "/large.jpg", other, jpeg(8))
         .is(201);
+  }
+
+  @Test
+  void aClusterWithAnArchiveConfirmsNoneThatTheGatewayCannotCopyThere() throws IOException {
+    lots("1");
+    ledger.hasArchive = true;
+    match("1.jpg").refuses(409, "no_photograph_store", "--archive");
+    upload("1", "1.jpg", "vase").refuses(409, "no_photograph_store", "--archive");
+
+    photographs = new ArchivedPhotographs(store, new MemoryStore());
+    gateway = gateway(false);
+    upload("1", "1.jpg", "vase").is(201);
   }
 }

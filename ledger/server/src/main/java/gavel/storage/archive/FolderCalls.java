@@ -9,6 +9,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Gives calls to a folder a deadline. Nothing interrupts one to a file server that has gone, so
@@ -23,8 +24,12 @@ final class FolderCalls {
     T run(Runnable progress) throws IOException;
   }
 
-  private final Semaphore room = new Semaphore(MOST_AT_ONCE, true);
+  /** While every place is held, one further call is let through in so many deadlines. */
+  private static final int SILENCES_A_PROBE = 20;
+
+  private final AtomicLong nextProbe = new AtomicLong(System.nanoTime());
   private final Duration silence;
+  private volatile Semaphore room = new Semaphore(MOST_AT_ONCE, true);
 
   FolderCalls(Duration silence) {
     this.silence = silence;
@@ -38,11 +43,18 @@ final class FolderCalls {
     var progressed = new AtomicBoolean();
     var result = new FutureTask<>(() -> call.run(() -> progressed.set(true)));
     try {
-      if (room.tryAcquire(silence.toNanos(), TimeUnit.NANOSECONDS)) {
+      Semaphore places = room;
+      boolean placed = places.tryAcquire(silence.toNanos(), TimeUnit.NANOSECONDS);
+      if (placed || takeProbe()) {
         SideBySide.THREADS.execute(
             () -> {
               result.run();
-              room.release();
+              if (placed) {
+                places.release();
+              } else {
+                // The folder answers, so the calls that hold the places may never end.
+                room = new Semaphore(MOST_AT_ONCE, true);
+              }
             });
         do {
           try {
@@ -58,5 +70,12 @@ final class FolderCalls {
     } catch (ExecutionException e) {
       throw SideBySide.causeOf(e);
     }
+  }
+
+  private boolean takeProbe() {
+    long now = System.nanoTime();
+    long due = nextProbe.get();
+    return now - due >= 0
+        && nextProbe.compareAndSet(due, now + SILENCES_A_PROBE * silence.toNanos());
   }
 }

@@ -32,7 +32,7 @@ public final class PatientStore implements ObjectStore {
           throw e;
         }
         if (first) {
-          LOG.atWarn().addKeyValue("cause", e).log("the restore waits for the archive");
+          LOG.atWarn().addKeyValue("cause", e).log("waiting for the archive");
         }
       }
       SideBySide.rest(REST);

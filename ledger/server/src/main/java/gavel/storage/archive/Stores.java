@@ -38,9 +38,9 @@ public final class Stores {
     return folder.toAbsolutePath().normalize().toString();
   }
 
-  /** It makes no request. The first secret encrypts, and all decrypt. */
+  /** It makes no request, and later repeats none. The first secret encrypts, and all decrypt. */
   public static ObjectStore open(String url, List<String> secrets) throws IOException {
-    return new EncryptedStore(openPlain(url), secrets);
+    return new EncryptedStore(open(url, false), secrets);
   }
 
   /**
@@ -65,8 +65,12 @@ public final class Stores {
 
   /** For objects that are public. It makes no request. */
   public static ObjectStore openPlain(String url) throws IOException {
+    return open(url, true);
+  }
+
+  private static ObjectStore open(String url, boolean repeats) throws IOException {
     return url.startsWith(S3)
-        ? s3(url)
+        ? s3(url, repeats)
         : new FolderStore(Path.of(canonical(url)), Duration.ofMillis(Deadlines.FOLDER_CALL));
   }
 
@@ -93,7 +97,7 @@ public final class Stores {
    * Its client's thirty jars are only on a ledger's class path, since every process searches its
    * own.
    */
-  private static ObjectStore s3(String url) throws IOException {
+  private static ObjectStore s3(String url, boolean repeats) throws IOException {
     List<URL> jars = new ArrayList<>();
     try (var files =
         Files.newDirectoryStream(Path.of(System.getProperty("gavel.home"), "lib/s3"))) {
@@ -105,6 +109,6 @@ public final class Stores {
     return ServiceLoader.load(ObjectStore.Provider.class, loader)
         .findFirst()
         .orElseThrow()
-        .open(url);
+        .open(url, repeats);
   }
 }
