@@ -52,6 +52,9 @@ public final class Replica {
   /** An owner serves every client's link between turns, so its turn must grow with them. */
   private static final int APPLY_BYTES_A_LINK = 512;
 
+  /** Not a time, which on a starved node would pass before its first turn. */
+  private static final long SURVEY_TICKS = 2 * Deadlines.ELECTING / Ticker.TICK_MILLIS;
+
   /** A faster quorum that has elected nobody in this time may hold a node that cannot vote. */
   private static final int DEFER_TICKS = 5000 / Ticker.TICK_MILLIS;
 
@@ -66,7 +69,6 @@ public final class Replica {
   private final Application application;
   private final SnapshotReceiver receiver;
   private final Progress progress;
-  private final long surveysUntil;
   private final StartDoubt startDoubt;
 
   /** Keyspaces that stay until a save that names their successor is synced. */
@@ -81,6 +83,7 @@ public final class Replica {
   private long appliedTerm;
   private long commandTerm;
   private long commands;
+  private long ticks;
   private long leaderlessTicks;
   private long fence;
 
@@ -123,7 +126,6 @@ public final class Replica {
     raft = new Raft(settings, saved.state(), state.index(), services.random());
     wasProven = raft.proven();
     hasBeenProven = wasProven;
-    surveysUntil = services.loop().millis() + 2 * Deadlines.ELECTING;
     receiver = new SnapshotReceiver(shard, services);
     progress = new Progress(this, raft, services.loop().millis());
     startDoubt = new StartDoubt(shard, services.name(), raft, services.peers());
@@ -223,6 +225,7 @@ public final class Replica {
   }
 
   void tick(DiskHealth disk, int electionTicks) {
+    ticks++;
     caughtUpInTick = false;
     startDoubt.review();
     if (abandoned && raft.leader() == null) {
@@ -354,7 +357,7 @@ public final class Replica {
    * soon, a fellow is late, and the wait is better spent.
    */
   private boolean isFirstSurveying() {
-    return !hasBeenProven && raft.leader() == null && services.loop().millis() < surveysUntil;
+    return !hasBeenProven && raft.leader() == null && ticks < SURVEY_TICKS;
   }
 
   /** Nobody waits for a follower to apply, and many small entries cost less in one go. */
