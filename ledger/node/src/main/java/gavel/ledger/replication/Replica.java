@@ -9,13 +9,11 @@ import gavel.ledger.clocks.Ticker;
 import gavel.ledger.disk.DamagedDiskException;
 import gavel.ledger.disk.Keyspace;
 import gavel.ledger.disk.Recovered;
-import gavel.ledger.health.CpuContention;
 import gavel.ledger.health.DiskHealth;
 import gavel.ledger.proposing.Proposer;
 import gavel.ports.Deadlines;
 import gavel.ports.Distance;
 import gavel.ports.Results;
-import gavel.protocol.Epoch;
 import gavel.protocol.disk.ShardSave;
 import gavel.protocol.raft.Entry;
 import gavel.protocol.raft.Position;
@@ -25,11 +23,9 @@ import gavel.protocol.wire.Message;
 import gavel.protocol.wire.Replication;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Queue;
-import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -55,9 +51,6 @@ public final class Replica {
   /** Not a time, which on a starved node would pass before its first turn. */
   private static final long SURVEY_TICKS = 2 * Deadlines.ELECTING / Ticker.TICK_MILLIS;
 
-  /** A faster quorum that has elected nobody in this time may hold a node that cannot vote. */
-  private static final int DEFER_TICKS = 5000 / Ticker.TICK_MILLIS;
-
   /** The owner's reads up to this round may be answered once this index has been applied. */
   private record Confirmed(long round, long index) {}
 
@@ -70,11 +63,12 @@ public final class Replica {
   private final SnapshotReceiver receiver;
   private final Progress progress;
   private final StartDoubt startDoubt;
+  private final Candidacy candidacy;
+  private final OtherHistories otherHistories;
 
   /** Keyspaces that stay until a save that names their successor is synced. */
   private final List<Keyspace> replaced = new ArrayList<>();
 
-  private final Set<String> strays = new HashSet<>();
   private final Queue<Confirmed> confirmed = new ArrayDeque<>();
 
   private ShardState state;
@@ -84,11 +78,7 @@ public final class Replica {
   private long commandTerm;
   private long commands;
   private long ticks;
-  private long leaderlessTicks;
   private long fence;
-
-  /** How far into a sync this leader takes the voters that it cannot hear to be faster. */
-  private long guessAfterTicks;
 
   private boolean wasProven;
   private boolean hasBeenProven;
@@ -129,6 +119,8 @@ public final class Replica {
     receiver = new SnapshotReceiver(shard, services);
     progress = new Progress(this, raft, services.loop().millis());
     startDoubt = new StartDoubt(shard, services.name(), raft, services.peers());
+    candidacy = new Candidacy(raft, services);
+    otherHistories = new OtherHistories(shard, raft);
   }
 
   private ShardState open(Keyspace keyspace) {
@@ -154,7 +146,7 @@ public final class Replica {
 
   /** A replica that applies more slowly than the log grows lets appends go, to be sent again. */
   public void receive(String from, RaftMessage message) {
-    if (Math.max(raft.term(), message.getTerm()) < fence || isFromAnotherHistory(from, message)) {
+    if (Math.max(raft.term(), message.getTerm()) < fence || otherHistories.include(from, message)) {
       return;
     }
     if (!(crammed && raft.hasUnapplied() && message.hasAppend())) {
@@ -186,34 +178,6 @@ public final class Replica {
     drive(Raft::distrust);
   }
 
-  /**
-   * Only a vouch or a restore gives up commits, and either starts an epoch. So a history of a later
-   * epoch is the cluster's, and this disk is one that was given up. Any other is a stray.
-   */
-  private boolean isFromAnotherHistory(String from, RaftMessage message) {
-    if (!raft.contradicts(message)) {
-      return false;
-    }
-    long term =
-        switch (message.getBodyCase()) {
-          case SNAPSHOT -> message.getSnapshot().getTerm();
-          case REMOVAL -> message.getRemoval().getTerm();
-          default -> message.getTerm();
-        };
-    if (Epoch.of(term) > Epoch.of(raft.committedTerm())) {
-      throw new DamagedDiskException(
-          "shard %d went on without commits that this disk holds, as %s shows"
-              .formatted(shard, from));
-    }
-    if (strays.add(from)) {
-      LOG.atError()
-          .addKeyValue("shard", shard)
-          .addKeyValue("node", from)
-          .log("ignoring a node whose log contradicts what is committed here");
-    }
-    return true;
-  }
-
   /** Says whether the node holds as many entries as it can that have yet to be applied. */
   void setCrammed(boolean crammed) {
     this.crammed = crammed;
@@ -232,66 +196,17 @@ public final class Replica {
       wake();
       return;
     }
-    CpuContention contention = services.contention();
-    int grace =
-        contention.isAnyAsked()
-            ? contention.graceFor(raft.leader(), raft.membership().getVotersList())
-            : 0;
-    int withGrace = (services.electionMillis() + grace) / Ticker.TICK_MILLIS;
     Distance quorum = services.distances().toQuorum(raft.membership().getVotersList());
     if (owner != null) {
       owner.proposer().setDistanceToQuorum(quorum);
     }
-    // A leader waits for answers, which a packet that is lost either way holds up.
-    long distance = raft.role() == RaftRole.LEADER ? 2 * quorum.silence() : quorum.millis();
-    raft.setElectionTicks(Math.max(electionTicks, withGrace) + (int) distance / Ticker.TICK_MILLIS);
-    leaderlessTicks = raft.leader() == null ? leaderlessTicks + 1 : 0;
-    if (raft.role() != RaftRole.LEADER) {
-      // That a slow disk won shows that they may be gone, so only a far slower sync is news.
-      guessAfterTicks =
-          disk.isSuspect() ? Math.max(DEFER_TICKS, 2 * disk.syncMillis() / Ticker.TICK_MILLIS) : 0;
-    }
-    raft.setStalled(disk.isInTrouble() && shouldGiveWay(disk));
+    candidacy.tick(disk, electionTicks, quorum);
     receiver.tick(!raft.isSurveying());
     raft.tick();
     progress.tick(services.loop().millis(), disk.isStalled());
     if (!raft.isQuiet()) {
       drive(_ -> {});
     }
-  }
-
-  private boolean shouldGiveWay(DiskHealth disk) {
-    List<String> voters = raft.membership().getVotersList();
-    boolean mayGuess = disk.hasBeenInOneSyncFor(guessAfterTicks);
-    return (disk.isAloneStalled(voters.size(), this::votersNotKnownUnproven)
-            && leaderlessTicks < DEFER_TICKS)
-        || disk.isAloneBehind(voters.size(), this::countingVoters)
-        || (raft.role() == RaftRole.LEADER
-            && ((mayGuess && disk.mayBeAloneStalled(voters))
-                || disk.yieldsTo(() -> rivalTicks(disk))));
-  }
-
-  /** How long a quorum takes to sync without this node. */
-  int rivalTicks(DiskHealth disk) {
-    return disk.quorumTicks(raft.membership().getVotersCount(), countingVoters());
-  }
-
-  /** Only a leader knows of any that do not count. */
-  private List<String> countingVoters() {
-    List<String> counting = new ArrayList<>(raft.membership().getVotersList());
-    raft.peers().stream()
-        .filter(peer -> !peer.proven() || !peer.active())
-        .forEach(peer -> counting.remove(peer.name()));
-    return counting;
-  }
-
-  /** A leader that left a shard to an unproven voter would leave it to nobody. */
-  private List<String> votersNotKnownUnproven() {
-    List<String> voters = new ArrayList<>(raft.membership().getVotersList());
-    raft.peers().stream()
-        .filter(peer -> peer.active() && !peer.proven())
-        .forEach(peer -> voters.remove(peer.name()));
-    return voters;
   }
 
   public void adjustClock(OptionalLong majority) {
@@ -479,7 +394,7 @@ public final class Replica {
   }
 
   private void install(String from, RaftMessage snapshot, Keyspace data) {
-    if (!isFromAnotherHistory(from, snapshot) && raft.install(from, snapshot)) {
+    if (!otherHistories.include(from, snapshot) && raft.install(from, snapshot)) {
       switchTo(data);
       LOG.atInfo()
           .addKeyValue("shard", shard)
@@ -564,6 +479,10 @@ public final class Replica {
 
   public Application application() {
     return application;
+  }
+
+  Candidacy candidacy() {
+    return candidacy;
   }
 
   public StartDoubt startDoubt() {

@@ -120,7 +120,7 @@ public final class Replicas {
 
   private int rivalTicks() {
     return byShard.values().stream()
-        .mapToInt(replica -> replica.rivalTicks(diskHealth))
+        .mapToInt(replica -> replica.candidacy().rivalTicks(diskHealth))
         .min()
         .orElse(SyncRace.NO_RIVAL);
   }
