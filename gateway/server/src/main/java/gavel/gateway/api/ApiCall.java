@@ -541,7 +541,8 @@ final class ApiCall {
           step(() -> next.accept(value));
         };
     boolean holdsCloses = hold != null;
-    Runnable job =
+    beside(
+        workers,
         () -> {
           try {
             requireWanted(holdsCloses);
@@ -549,6 +550,16 @@ final class ApiCall {
             lane.loop().execute(() -> resume.accept(value));
           } catch (RuntimeException e) {
             lane.loop().execute(() -> reply(failure(e)));
+          }
+        });
+  }
+
+  /** Starts work that the reply need not await. It keeps the call's reservation until it ends. */
+  void beside(Workers workers, Runnable work) {
+    Runnable job =
+        () -> {
+          try {
+            work.run();
           } finally {
             lane.loop().execute(reservation::release);
           }

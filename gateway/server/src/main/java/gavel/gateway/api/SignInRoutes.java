@@ -149,10 +149,8 @@ final class SignInRoutes {
                 Responses.ok(out -> out.number("expires_in_s", MailedLinks.LIFE.toSeconds())));
     Consumer<Boolean> ifAccount =
         exists -> {
-          // The answer does not wait for this, or its time would tell who has an account.
-          if (exists) {
-            threads.submit(call.sender(), () -> links.sendToAccount(address, title, url));
-          }
+          // Neither the answer's time nor a full queue may tell who has an account.
+          call.beside(threads, exists ? () -> links.sendToAccount(address, title, url) : () -> {});
           answer.run();
         };
     call.offLane(
