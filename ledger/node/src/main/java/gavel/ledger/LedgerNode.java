@@ -64,6 +64,7 @@ import java.util.Collection;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -301,8 +302,8 @@ public final class LedgerNode implements Link.Listener {
     replicas.start(peerMessages::ticked, this::tick);
     houseWork.start();
     loop.every(Deadlines.PEER_HEARTBEAT, this::peerHeartbeat);
-    publisher.name(agent.holders(), agent.spares());
-    loop.every(Deadlines.GATEWAY_HEARTBEAT, () -> publisher.name(agent.holders(), agent.spares()));
+    nameLedgers();
+    loop.every(Deadlines.GATEWAY_HEARTBEAT, this::nameLedgers);
     loop.every(Deadlines.GATEWAY_HEARTBEAT, publisher::announce);
     loop.every(Pace.PERIOD_MILLIS, publisher::reviewPace);
     loop.every(HOUSEKEEPING_MILLIS, keyspaces::makeDurableIfWorthwhile);
@@ -467,6 +468,12 @@ public final class LedgerNode implements Link.Listener {
   }
 
   /** Shares wall clocks with every fellow member, which also keeps links ready for an election. */
+  private void nameLedgers() {
+    publisher.name(
+        agent.holders(),
+        Stream.concat(agent.spares().stream(), peers.newcomers().stream()).toList());
+  }
+
   private void peerHeartbeat() {
     followPolicy();
     OptionalLong majority = wallClocks.majority();

@@ -4,15 +4,18 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.protocol.auction.Result;
 import java.util.List;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class SpareRelayTest extends ClosingLot {
   SpareRelayTest() {
     super(Scenario.calm(3));
   }
 
-  @Test
-  void aGatewayThatIsCutOffWithAFollowerIsRelayedByANodeThatHoldsNoReplica() {
+  /** The node joins before the cut, or during it, when the follower's directory cannot learn so. */
+  @ParameterizedTest
+  @ValueSource(longs = {-3400, -6000})
+  void aGatewayThatIsCutOffWithAFollowerIsRelayedByANodeThatHoldsNoReplica(long cutAt) {
     open(0);
     List<String> holders = Scenario.calm(3).ledgers();
     var spare =
@@ -22,7 +25,7 @@ class SpareRelayTest extends ClosingLot {
     List<String> zone = List.of(near, cluster.gateways.get(1).process.name);
     List<String> far = holders.stream().filter(it -> !it.equals(near)).toList();
     var cuts = List.of(new SimNetwork.Cut(zone, far), new SimNetwork.Cut(far, zone));
-    at(-3400, () -> cuts.forEach(cluster.network::cut));
+    at(cutAt, () -> cuts.forEach(cluster.network::cut));
     at(3000, () -> cuts.forEach(cluster.network::mend));
     List<Result> answers = bidAt(-500, 1);
 

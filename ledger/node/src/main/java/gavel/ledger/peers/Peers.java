@@ -23,6 +23,7 @@ public final class Peers {
   private static final long REDIAL_MILLIS = 100;
   private static final long IDLE_MILLIS = 30_000;
   private static final int MAX_HELD = 64;
+  private static final int MOST_NEWCOMERS = 4;
   private static final long FIRST_RECHECK_MILLIS = 1000;
   private static final long LONGEST_RECHECK_MILLIS = 30_000;
 
@@ -120,6 +121,15 @@ public final class Peers {
       address = peer == null ? "" : peer.address;
     }
     return Node.newBuilder().setName(name).setAddress(address).build();
+  }
+
+  /** A few linked nodes that the directory's copy lacks, as it does those who join during a cut. */
+  public List<Node> newcomers() {
+    return peers.entrySet().stream()
+        .filter(peer -> !peer.getValue().links.isEmpty() && directory.apply(peer.getKey()) == null)
+        .limit(MOST_NEWCOMERS)
+        .map(peer -> node(peer.getKey()))
+        .toList();
   }
 
   public void opened(Link link) {
