@@ -95,3 +95,12 @@ A separately run test of houses' recoveries saw this once, on a starved machine.
 
 The second cause fits all that is known: a second vouch, two sales and not one, and `no_quorum` that outlasts any copying. It gave exactly that answer every time in a test, and [is fixed](bugs/refused-new-sale-told-no-quorum.md).
 Without the record the first cannot be ruled out, but it is only a wait. Neither leaves a sale without an owner, and they now give different codes, so this alarm is closed.
+
+## Raised again on 0.8.0
+
+| Alarm | Runs | Result |
+|---|---|---|
+| Simulated evenings with 40% of packets lost break `IN_TIME` | 600 seeds, from 0 | None did. In 28, closes missed their aim for time, always with bidders on the sick gateway. That fits the brief wait for a gateway with no lease, but they were not traced |
+| [A bid that was 154 ms early was shut out](checking-broadcasters.md) | `broadcast-mix-1` and `-2`, on four cores | Neither had a miss, in 126,000 requests. The first record is gone, so the cause is still unknown |
+| [Closes that were 1 to 2 s late with no known cause](a-machine-dies.md) | None | An owner now logs what a close awaits from 1 s on, so the next case should explain itself |
+| The lot that never closed | None | `FaultsUnderBidsIT` now prints the owners' reasons when a run fails, and `OverdueCloseIT` tests that report in the gate. An overdue close alone fails no test, since most faults rightly cause one |

@@ -311,8 +311,8 @@ class WayInTest extends GatewayFixture {
   }
 
   /**
-   * An open bug: the manual's roll stops the next gateway once this one is ready. Then neither is a
-   * way in, although both serve, so ends move.
+   * An open bug, for which the manual's roll waits a minute. If the next gateway stops once this
+   * one is ready, neither is a way in, although both serve, so ends move.
    */
   @Test
   @Tag("known-limit")
