@@ -218,6 +218,26 @@ class RecoveryTest {
   }
 
   @Test
+  void soDoTheOldDisksOfTheFirstTwoOfFive() {
+    group = Group.of("AB");
+    group.minority = 2;
+    int oldA = group.machine("A").savesOnDisk();
+    int oldB = group.machine("B").savesOnDisk();
+    Group.names("CDE").forEach(group::join);
+    group.propose("A", "bid");
+
+    group.machine("A").rollBack(oldA);
+    group.machine("B").rollBack(oldB);
+    group.cut("AB", "CDE");
+    group.reboot("AB");
+    group.run(5 * ELECTION_TICKS);
+
+    assertThat(group.raft("A").proven()).isFalse();
+    assertThat(group.raft("B").proven()).isFalse();
+    assertRecoversWith("bid");
+  }
+
+  @Test
   void aSoleVoterGoesOnOnceAnOperatorSaysThatItIsAlone() {
     group = Group.of("A");
     group.propose("A", "bid");

@@ -51,6 +51,19 @@ class VouchTest {
     assertRecoversWith("bid");
   }
 
+  /** C and A's replacement would be a quorum that remembers the group. */
+  @Test
+  void itExcusesNoOtherMembersSilence() {
+    group.machine("A").rollBack(group.machine("A").savesOnDisk());
+    group.reboot("ABC");
+    group.heal();
+    group.cut("B", "AC");
+
+    vouchForAWhile(lost("A"));
+
+    assertThat(group.running()).noneMatch(machine -> machine.raft().proven());
+  }
+
   @Test
   void itWaitsForAHolderThatNoLogWithinReachNames() {
     Raft leader = group.raft("A");
