@@ -299,6 +299,25 @@ class ServingQuorumTest {
     trio.awaitReady(trio.a);
   }
 
+  /** A leader of format 6 does not say that it is about to replace a spent absence. */
+  @Test
+  void underAnOlderLeaderANodeIsReadyOnlyOnceTheAbsenceHasStoodForAWhile() {
+    var trio = new Trio(0, cluster -> cluster.machines.forEach(machine -> machine.format = 6));
+    trio.c.stop(false);
+    trio.run(ABSENT_MILLIS + 2000);
+    trio.b.stop(false);
+    trio.run(3000);
+    trio.b.format = 7;
+    trio.b.start();
+    trio.awaitReady(trio.a);
+    assertThat(Cluster.replicasOn(trio.b)).anyMatch(it -> it.getLeader().equals(trio.a.name));
+
+    trio.run(1000);
+    assertThat(isReady(trio.b)).isFalse();
+    trio.run(1500);
+    assertThat(isReady(trio.b)).isTrue();
+  }
+
   /** Each reboot falls in another step of binding its fellow again, which had been released. */
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2, 3})

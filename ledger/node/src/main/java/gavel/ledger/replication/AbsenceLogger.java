@@ -26,7 +26,7 @@ public final class AbsenceLogger {
   public static final int FORMAT = 6;
 
   /** An older node would stay released through a renewal. */
-  private static final int RENEWING_FORMAT = 7;
+  static final int RENEWING_FORMAT = 7;
 
   private final String self;
   private final Silences silences;

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.ToIntFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,7 +30,11 @@ public final class Progress {
   /** A longer wait is logged, and again each time that it has doubled. */
   private static final long NOTEWORTHY_MILLIS = Deadlines.ANSWER;
 
+  /** An older leader does not say that it is changing who is absent, but has begun to by then. */
+  private static final long OLDER_LEADER_MILLIS = 2 * Deadlines.STALE;
+
   private final Replica replica;
+  private final ToIntFunction<String> formatOf;
   private final Raft raft;
   private long now;
   private boolean isDiskStalled;
@@ -39,6 +44,9 @@ public final class Progress {
   private long goalAt;
   private long currentAt = NEVER;
 
+  /** When it last had no proof, no leader that had committed, or an absence that was half made. */
+  private long unsteadyAt;
+
   private Stage stage = Stage.ELECTION;
   private long stageSince;
   private long waitingSince;
@@ -46,7 +54,9 @@ public final class Progress {
   private long progressedAt;
   private long logAfter = NOTEWORTHY_MILLIS;
 
-  Progress(Replica replica, Raft raft, long now) {
+  Progress(Replica replica, Raft raft, long now, ToIntFunction<String> formatOf) {
+    this.formatOf = formatOf;
+    unsteadyAt = now;
     this.now = now;
     stageSince = now;
     waitingSince = now;
@@ -60,6 +70,12 @@ public final class Progress {
     this.now = now;
     this.isDiskStalled = isDiskStalled;
     chaseCommit();
+    if (!raft.proven()
+        || raft.leader() == null
+        || !raft.hasCommittedInTerm()
+        || isAbsenceHalfMade()) {
+      unsteadyAt = now;
+    }
     Stage next = stage();
     // A replica whose disk hangs still takes entries.
     long done =
@@ -124,7 +140,20 @@ public final class Progress {
     if (!raft.proven()) {
       return Stage.READMISSION;
     }
-    return raft.isSettled() ? Stage.NONE : Stage.SETTLING;
+    return raft.isSettled() && !mayHaveASpentAbsence() ? Stage.NONE : Stage.SETTLING;
+  }
+
+  private boolean isAbsenceHalfMade() {
+    return raft.membership().hasAbsence()
+        && !(raft.membership().getAbsence().getConfirmed()
+            && raft.membership().equals(raft.committedMembership()));
+  }
+
+  private boolean mayHaveASpentAbsence() {
+    return raft.membership().hasAbsence()
+        && raft.role() != RaftRole.LEADER
+        && formatOf.applyAsInt(leader()) < AbsenceLogger.RENEWING_FORMAT
+        && (isAbsenceHalfMade() || now - unsteadyAt < OLDER_LEADER_MILLIS);
   }
 
   private long uncopied() {

@@ -117,7 +117,7 @@ public final class Replica {
     wasProven = raft.proven();
     hasBeenProven = wasProven;
     receiver = new SnapshotReceiver(shard, services);
-    progress = new Progress(this, raft, services.loop().millis());
+    progress = new Progress(this, raft, services.loop().millis(), services.peers()::format);
     startDoubt = new StartDoubt(shard, services.name(), raft, services.peers());
     candidacy = new Candidacy(raft, services);
     otherHistories = new OtherHistories(shard, raft);
