@@ -79,3 +79,6 @@ Each ran on three cores of a busy machine.
 **Tests.** `EveryRouteUnderStallsTest` sends every route at seeded sizes up to its limit, stalls the store, the mail server, the readers of
 files and the ledger, and abandons half of the calls. It takes its routes from `Routes.ALL`, so a new one is covered. `ClientMemoryTest`
 does the like for streams' messages. `CallMemoryTest` and `WorkersTest` have the rules.
+
+`SmallHeapIT` checks a real heap. It sends every route of the OpenAPI document and every kind of stream message to a gateway of 512 MiB, reads nothing and abandons half, with the ledger running and then stopped.
+A gateway of 0.7.0 dies in it. In five runs of today's, with four seeds and up to twelve sizes, the live heap began at 11 MiB, was at most 279 when it was looked at, and ended at 12 to 20. It stalls no store, which only the test above does.

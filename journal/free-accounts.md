@@ -41,4 +41,5 @@ These were weighed, and not built.
 - **Nothing caps a sale's bidders.** A cap would let a stranger fill it, and so close the sale to everybody else. The house's share of the disks keeps this from other houses, and the rate above slows the keys.
 - **A visit makes a gateway a guest.** In an open sale the account may bid, and its first bid is in time only because the visit took a lease. In other sales the gateway would have to ask the owner first, which is the round trip that the visit is meant to save.
 - **The last 20 MiB of a ledger's room for watches** are for any token. A lane has one watch of a lot for all its clients, so the ledger cannot tell whose it is. It matters only once the other 140 MiB are full.
+- **A stream's watches** keep the share that it had when it signed in, so a first receipt helps them only from the next sign-in.
 - **Reads** are still limited for each account. A lane's time and an owner's are shared by house, so they crowd only their own.

@@ -38,7 +38,7 @@ record Run(int status, String out, String err) {
     return folder(dir);
   }
 
-  private static ClusterFolder folder(Path dir) {
+  static ClusterFolder folder(Path dir) {
     return CommandLine.populateCommand(new ClusterFolder(), "--dir", dir.toString());
   }
 
