@@ -1,11 +1,14 @@
 package gavel.cli.operator;
 
-import gavel.ports.Release;
 import gavel.protocol.directory.Ask;
 import gavel.protocol.directory.BroadcasterPool;
+import gavel.protocol.directory.NodeRecord;
+import gavel.protocol.directory.NodeStatus;
 import gavel.protocol.directory.Steer;
 import java.io.PrintWriter;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,12 +23,23 @@ record PoolView(int addresses, long pages, long places, int leftOutInAll, List<L
 
   /** Null if the cluster has no broadcaster, or cannot say. */
   static @Nullable PoolView of(Ledgers ledgers, Survey survey) {
-    Ask ask = Ask.newBuilder().setSteer(Steer.newBuilder().setPool(true)).build();
-    if (!survey.serving() || Release.neededBy(ask) > survey.format()) {
+    if (!survey.serving()) {
       return null;
     }
-    String node = survey.statuses().values().iterator().next().getNode().getAddress();
-    BroadcasterPool pool = ledgers.ask(node, ask).join().getTargets().getPool();
+    List<NodeRecord> nodes = survey.statuses().values().stream().map(NodeStatus::getNode).toList();
+    // Each region has a pool, and so have the broadcasters that name none.
+    Set<String> regions = new TreeSet<>(Set.of(""));
+    nodes.forEach(node -> regions.add(node.getRegion()));
+    BroadcasterPool.Builder pool = BroadcasterPool.newBuilder();
+    for (String region : regions) {
+      Ask ask =
+          Ask.newBuilder().setSteer(Steer.newBuilder().setPool(true).setRegion(region)).build();
+      BroadcasterPool its =
+          ledgers.ask(nodes.getFirst().getAddress(), ask).join().getTargets().getPool();
+      pool.addAllMembers(its.getMembersList())
+          .addAllLeftOut(its.getLeftOutList())
+          .setLeftOutInAll(pool.getLeftOutInAll() + its.getLeftOutInAll());
+    }
     if (pool.getMembersCount() + pool.getLeftOutInAll() == 0) {
       return null;
     }

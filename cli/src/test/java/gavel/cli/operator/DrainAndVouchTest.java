@@ -29,6 +29,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
@@ -163,6 +164,22 @@ class DrainAndVouchTest {
     }
   }
 
+  @Test
+  void theStatusHasTheBroadcastersOfTheLedgersRegions() throws Exception {
+    var ledger = new Ledger("a", 0, 0);
+    ledger.region = "london";
+
+    try (Ledgers ledgers =
+        new Ledgers(
+            List.of(ledger.address),
+            List.of(SECRET),
+            OwnCluster.of(Affiliations.memberOf(clusterOf(0))))) {
+      assertThat(Objects.requireNonNull(PoolView.of(ledgers, ledgers.survey())).leftOut())
+          .extracting(PoolView.LeftOut::broadcaster)
+          .containsExactly("sick in ", "sick in london");
+    }
+  }
+
   private static String clusterOf(long epoch) {
     return "%016x".formatted(epoch);
   }
@@ -180,6 +197,7 @@ class DrainAndVouchTest {
     private int looksBeforeTheElection;
     volatile int unansweredLooks;
     volatile int answeredLooks = Integer.MAX_VALUE;
+    volatile String region = "";
     volatile boolean held;
     volatile boolean archives;
 
@@ -216,6 +234,14 @@ class DrainAndVouchTest {
         if (looks++ >= unansweredLooks && looks <= answeredLooks) {
           answer.setInspection(inspection());
         }
+      } else if (message.getControl().getAsk().hasSteer()) {
+        String sick = "sick in " + message.getControl().getAsk().getSteer().getRegion();
+        answer
+            .getTargetsBuilder()
+            .getPoolBuilder()
+            .setLeftOutInAll(1)
+            .addLeftOutBuilder()
+            .setName(sick);
       } else if (message.getControl().getAsk().hasVouch()) {
         awaited = List.of();
         looksBeforeTheElection = 0;
@@ -230,7 +256,7 @@ class DrainAndVouchTest {
 
     private Answer.Inspection.Builder inspection() {
       long first = Epoch.start(epoch) + 1;
-      var node = NodeRecord.newBuilder().setName(name).setAddress(address);
+      var node = NodeRecord.newBuilder().setName(name).setAddress(address).setRegion(region);
       var status = NodeStatus.newBuilder().setNode(node).setRevision(first);
       var inspection = Answer.Inspection.newBuilder().addNodes(node);
       inspection.getPolicyBuilder().setRestoredIn(epoch);
