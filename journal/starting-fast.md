@@ -117,3 +117,21 @@ A lane could keep an attempt that outlives the time allowed for connecting, and 
 - **One node usually wins every shard,** since it is proven first, and then meets every gateway's retries and watches on its one thread.
 - **Each shard reads the archive by itself,** with about ten requests, though only three streams are read. Sharing them would save about two thirds.
 - **A gateway waits in turn** for its links, the revocations and its leases, which took 4.5 to 5 s after it had found the cluster. Nearly all of that was spent waiting for owners.
+
+## What blocks a cold ledger
+
+The guess above was right. I sampled the futex on which the node's thread slept, and its holder, every 2 ms in `bench/restart`. Three ledgers shared four cores of a full machine.
+In its first 10 s the thread waited 1.7 to 2.6 s for the JVM's `MethodCompileQueue_lock`, nearly always held by the quick compiler. That searches the whole queue for each method, and eager compiling makes the queue thousands long. The optimising compiler's low priority accounted for under 0.1 s.
+
+| Ledgers, alternated | The last sale's first receipt, s | Waiting for the lock, s |
+|---|---|---|
+| As shipped | 11.6, 12.2, 9.8 | 1.7 to 2.5 |
+| `-XX:-AOTCompileEagerly` | 7.2, 7.1, 7.2 | 0.2 to 1 |
+| As shipped, in a second series | 9.9, 10.7, 14.7 | 1.7 to 2.6 |
+| Recorded at the usual thresholds | 10.4, 11.2, 14.7 | 1.5 to 2.7 |
+| `-XX:Tier0InvokeNotifyFreqLog=10`, so that the thread asks less often | 10.4, 11.7, 10.7 | 1.1 to 1.9 |
+
+Only giving up eager compiling helps, and that exists for a first storm, which I did not time. So nothing was changed.
+
+**On starved cores** a replica's first 1.5 s, which it leaves to the survey, had passed before its first turn. It then spent 1.4 s of a 12 s wait on loading the rules' classes. That time is now counted in ticks (`EarlyReplayTest`).
+The separate test still fails, with 7 and 8 s against 5, and 5 to 10 s before. The thread gets a twentieth of a core, and needs about twenty turns of 20 to 50 ms of cold code.

@@ -10,4 +10,4 @@ So 24 lanes began 40 handshakes a second and finished none, and that work kept t
 
 **Cost.** If a path breaks in mid-handshake, the lane's next direct dial can be 10 s away. It tries relays meanwhile, as before.
 
-**Test.** `SlowHandshakeTest` fails without the fix. The simulator's links do not model this state, so its seeds do not cover it.
+**Test.** `SlowHandshakeTest` fails without the fix. So does `TakenDialTest`. In the simulator, a paused process's kernel now takes a server's dial in every seed.

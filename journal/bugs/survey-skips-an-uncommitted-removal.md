@@ -42,7 +42,7 @@ A separately run review found no hole in that. It did find a needless wait, sinc
 - The term rose without an entry, or only a new leader synced its first. The review reproduced both.
 - The shard shrank from an odd number of voters.
 
-How long a disk's applied index lags, which bounds that window, was not measured.
+The commit is [now synced at once](../waits-beside-an-absence.md#other-leads), so that window is one sync.
 Replies of 0.6.0 name no former voters, so the fix holds once the ledgers are upgraded.
 
 **Tests.** `UncommittedRemovalTest` has the failure and two power cuts that must not wait. The model asks in a second order, which is safe in 8,175,662 states, and unsafe after 2,771,190 with `SKIP_REMOVED`.
