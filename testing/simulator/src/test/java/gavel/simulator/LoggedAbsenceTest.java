@@ -9,6 +9,7 @@ import gavel.protocol.directory.ReplicaStatus;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -251,6 +252,44 @@ class LoggedAbsenceTest {
     trio.run(SOON_MILLIS);
 
     assertThat(trio.sale.store.objects.keySet()).anyMatch(it -> it.contains("/release-"));
+  }
+
+  /** B's own release is lost with A's, so B knows that the store's silence proves nothing. */
+  @Test
+  void aStoreThatASurvivorKnowsToHaveForgottenProvesNoOldDisk() {
+    Trio trio = withAReceiptThatOnlyCHas(SOON_MILLIS);
+    trio.assertWaits();
+    trio.c.start();
+    trio.assertGoesOnSoon();
+  }
+
+  /** A reboots before B has looked at the store again. */
+  @Test
+  @Tag("known-limit")
+  void oneThatNobodyKnowsToHaveForgottenStillDoes() {
+    Trio trio = withAReceiptThatOnlyCHas(0);
+    assertThat(trio.sale.view(LOT).getPrice()).isLessThan(trio.price);
+  }
+
+  /** A and C commit without B. The store then forgets, and a while later A has an old disk. */
+  private static Trio withAReceiptThatOnlyCHas(int laterMillis) {
+    var trio = new Trio(0);
+    Runnable cBack = trio.cutOff(trio.c);
+    trio.run(SOON_MILLIS);
+    SimDisk.Image bound = trio.a.disk.backUp();
+    Set<String> before = Set.copyOf(trio.sale.store.objects.keySet());
+    Runnable bBack = trio.cutOff(trio.b);
+    cBack.run();
+    trio.assertGoesOnSoon();
+    trio.a.stop(false);
+    trio.c.stop(true);
+    trio.run(100);
+    trio.sale.store.objects.keySet().retainAll(before);
+    trio.run(laterMillis);
+    trio.a.disk.restore(bound);
+    trio.a.start();
+    bBack.run();
+    return trio;
   }
 
   /** The release is in the store, and nowhere else once the process has died. */

@@ -25,8 +25,23 @@ import java.util.stream.Collectors;
  * </pre>
  */
 record AbsenceRecords(ObjectStore store, ObjectNames names, String node) {
-  /** Writes the release, and returns the node's latest generation that has a claim, or 0. */
-  long release(Absence absence) throws IOException {
+  /**
+   * Writes the release, and returns the node's latest generation that has a claim, or 0.
+   *
+   * @param ifForgotten for a release that the store has had before: the present members. If it has
+   *     lost this one, it may have lost theirs, so each is taken to have had one
+   */
+  long release(Absence absence, List<String> ifForgotten) throws IOException {
+    if (!ifForgotten.isEmpty() && !hasOwnRelease(absence)) {
+      // An empty mount point has forgotten nothing.
+      requireOpen(absence.getStore());
+      for (String member : ifForgotten) {
+        if (!member.equals(node)) {
+          store.create(
+              new AbsenceRecords(store, names, member).ownRelease(absence), ByteString.EMPTY);
+        }
+      }
+    }
     String claims = claims(absence);
     List<String> found = writeAndList(absence, ownRelease(absence));
     requireOpen(absence.getStore());

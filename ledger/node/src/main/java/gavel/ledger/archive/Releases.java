@@ -43,6 +43,9 @@ public final class Releases {
     /** The last absence for which the store may have this node's release. */
     long tried;
 
+    /** The last for which this process knows that the store took it. */
+    long written;
+
     final Calls looks = new Calls();
     boolean hasLooked;
   }
@@ -189,13 +192,18 @@ public final class Releases {
   private void release(Archive in, Replica replica, Shard shard, Absence absence) {
     AbsenceRecords records = records(in);
     long incarnation = replica.raft().incarnation();
+    List<String> ifForgotten =
+        shard.written == Raft.bindingOf(absence)
+            ? List.copyOf(replica.raft().present())
+            : List.of();
     shard.tried = Raft.bindingOf(absence);
     call(
         in,
         shard.calls,
         Deadlines.ARCHIVE_RETRY,
-        () -> records.release(absence),
+        () -> records.release(absence, ifForgotten),
         claimant -> {
+          shard.written = Raft.bindingOf(absence);
           if (claimant > generation.getAsLong()) {
             outlivedBy.accept(claimant);
           } else if (replica.raft().incarnation() == incarnation) {
