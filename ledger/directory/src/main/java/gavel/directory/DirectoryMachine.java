@@ -286,12 +286,18 @@ public final class DirectoryMachine implements StateMachine {
   }
 
   private void setHome(HouseHome home) {
-    if (!home.equals(records.home(home.getHouse())) && residence.holdsAllOf(home)) {
+    HouseHome recorded = records.home(home.getHouse());
+    boolean isNew = !home.getRegionsList().equals(recorded.getRegionsList());
+    if (HomeKeys.first(recorded, home).isPresent()
+        || (isNew ? !residence.holdsAllOf(home) : home.getKeyedCount() == 0)) {
+      return;
+    }
+    if (isNew) {
       residence
           .shardsOf(home.getHouse())
           .forEach(shard -> write(Residence.bind(shard, home.getRegionsList())));
-      records.write(Fact.newBuilder().setHome(home));
     }
+    records.write(Fact.newBuilder().setHome(HomeKeys.after(recorded, home)));
   }
 
   private void place(SalePlacement sale) {

@@ -64,6 +64,11 @@ record DirectoryRules(int format) {
     return format >= Region.FORMAT;
   }
 
+  /** A house's home is recorded with the keys of its changes. */
+  boolean keepsHomesKeys() {
+    return format >= 7;
+  }
+
   /** A revocation of everyone can leave bidders' revocations in force. */
   boolean keepsRevokedBidders() {
     return format >= 7;

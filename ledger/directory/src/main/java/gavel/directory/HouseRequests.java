@@ -14,6 +14,8 @@ import gavel.protocol.directory.Revocation;
 import gavel.protocol.house.HouseBidder;
 import gavel.protocol.house.HouseChange;
 import gavel.protocol.house.ReadHouse;
+import java.util.List;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -68,14 +70,15 @@ final class HouseRequests {
     }
   }
 
-  void setHome(HouseHome home, Consumer<Answer> reply) {
-    Supplier<Answer> verdict =
-        () ->
-            home.equals(records.home(home.getHouse()))
-                ? Answer.newBuilder().setHome(home).build()
-                : ControlAnswers.refused(Residence.ELSEWHERE);
+  void setHome(HouseHome given, Consumer<Answer> reply) {
+    HouseHome home =
+        records.rules().keepsHomesKeys() ? given : given.toBuilder().clearKeyed().build();
+    Supplier<Answer> verdict = () -> verdictOn(home);
     var residence = new Residence(records);
-    boolean isNew = !home.equals(records.home(home.getHouse()));
+    HouseHome recorded = records.home(home.getHouse());
+    boolean isNew =
+        HomeKeys.first(recorded, home).isEmpty()
+            && !home.getRegionsList().equals(recorded.getRegionsList());
     if (isNew
         && residence.shardsOf(home.getHouse()).stream()
             .anyMatch(shard -> residence.isOnItsWay(shard, home.getRegionsList()))) {
@@ -85,6 +88,15 @@ final class HouseRequests {
     } else {
       reply.accept(planner.noPlaceIn(home.getRegionsList()));
     }
+  }
+
+  private Answer verdictOn(HouseHome asked) {
+    HouseHome recorded = records.home(asked.getHouse());
+    Optional<List<String>> first =
+        HomeKeys.first(recorded, asked).map(HouseHome.Keyed::getRegionsList);
+    return asked.getRegionsList().equals(first.orElse(recorded.getRegionsList()))
+        ? Answer.newBuilder().setHome(asked).build()
+        : ControlAnswers.refused(first.isPresent() ? "key_reused" : Residence.ELSEWHERE);
   }
 
   void readHome(String house, Consumer<Answer> reply) {

@@ -337,4 +337,24 @@ class HomesTest {
     cluster.node(4).restartIn("h", Region.named("lon"));
     assertThatThrownBy(() -> cluster.run(60_000)).hasMessageContaining("is in region hkg for good");
   }
+
+  private Answer setHomeUnder(String key, String... regions) {
+    var home = HouseHome.newBuilder().setHouse("vey").addAllRegions(List.of(regions));
+    home.addKeyedBuilder().setBy("al").setKey(key).addAllRegions(List.of(regions));
+    return cluster.ask(0, Link.Role.GATEWAY, Ask.newBuilder().setSetHome(home));
+  }
+
+  @Test
+  void aLateRetryEndsNoHome() {
+    start(3, 6, TWO_CELLS);
+    assertThat(setHomeUnder("first").hasHome()).isTrue();
+    assertThat(setHomeUnder("second", "lon").hasHome()).isTrue();
+
+    Answer retry = setHomeUnder("first");
+    assertThat(retry.hasHome()).isTrue();
+    assertThat(retry.getHome().getRegionsList()).isEmpty();
+    assertThat(setHomeUnder("first", "hkg").getDetail()).isEqualTo("key_reused");
+    Answer read = cluster.ask(0, Link.Role.GATEWAY, Ask.newBuilder().setReadHome("vey"));
+    assertThat(read.getHome().getRegionsList()).containsExactly("lon");
+  }
 }

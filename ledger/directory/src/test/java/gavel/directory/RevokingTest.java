@@ -19,6 +19,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 class RevokingTest {
@@ -356,5 +357,15 @@ class RevokingTest {
 
   private static List<Revocation> revocations(Facts page) {
     return page.getFactsList().stream().map(Fact::getRevocation).toList();
+  }
+
+  @Test
+  @Tag("known-limit")
+  void aRetryAfterARevocationOfEveryoneStillRevokesAfresh() {
+    ToyCluster cluster = cluster(Release.FORMAT);
+    Revocation first = revoke(cluster, alice("staff").setStaff(true)).getRevocation();
+    revoke(cluster, everyone("all"));
+    assertThat(revoke(cluster, alice("staff").setStaff(true)).getRevocation().getAt())
+        .isGreaterThan(first.getAt());
   }
 }

@@ -32,6 +32,10 @@ final class HomeRoutes {
     List<String> regions = fields.texts("regions", MAX_REGIONS, MAX_NAME_CHARS);
     var home =
         HouseHome.newBuilder().setHouse(request.caller().house()).addAllRegions(checked(regions));
+    String key = request.key();
+    if (key != null) {
+      home.addKeyedBuilder().setBy(request.caller().name()).setKey(key).addAllRegions(regions);
+    }
     HouseChanges.ask(
         call,
         Ask.newBuilder().setSetHome(home).build(),
@@ -58,6 +62,9 @@ final class HomeRoutes {
   }
 
   private static FullHttpResponse render(Answer answer) {
+    if (answer.getDetail().equals("key_reused")) {
+      throw new Problem(422, "key_reused", "the key was used for another home");
+    }
     if (!answer.hasHome()) {
       throw Problem.of(
           switch (answer.getDetail()) {

@@ -79,7 +79,7 @@ public final class Profiles {
     if (saved.getRevision() == 0) {
       workingSet.storedBytes.add(house, BYTES);
     }
-    Profile next = changed.setRevision(saved.getRevision() + 1).build();
+    Profile next = changed.setRevision(workingSet.shard.nextRevision(saved)).build();
     workingSet.records.put(key, next);
     return result(next);
   }

@@ -560,6 +560,11 @@ public record FormatFeatures(
     return format >= 7;
   }
 
+  /** A profile's revision outranks any that a recovery has lost. */
+  public boolean outranksLostProfiles() {
+    return format >= 7;
+  }
+
   /** The owner may log {@link Retirements}. */
   public boolean retiresSales() {
     return format >= 6;

@@ -440,7 +440,8 @@ public final class Houses {
   private void eraseProfile(Keys key) {
     Profile saved = records.find(key, Profile.parser());
     if (saved != null) {
-      var erased = Profile.newBuilder().setRevision(saved.getRevision() + 1).setKey(saved.getKey());
+      var erased =
+          Profile.newBuilder().setRevision(shard.nextRevision(saved)).setKey(saved.getKey());
       // An opt-out says nothing of who they are, and must hold if staff enter the address again.
       if (saved.hasEmailNotices() && !saved.getEmailNotices()) {
         erased.setEmailNotices(false);

@@ -7,6 +7,7 @@ import gavel.protocol.auction.LeaseTable;
 import gavel.protocol.auction.OwnerCommand;
 import gavel.protocol.auction.store.GapRecord;
 import gavel.protocol.auction.store.ShardRecord;
+import gavel.protocol.house.Profile;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -172,6 +173,10 @@ public final class Shard {
   /** The next of a count that clients see as it is stored, and which must outrank lost ones. */
   public long next(long count) {
     return (features().outranksLostCounts() ? Math.max(count, version(0)) : count) + 1;
+  }
+
+  public long nextRevision(Profile saved) {
+    return features().outranksLostProfiles() ? next(saved.getRevision()) : saved.getRevision() + 1;
   }
 
   public long version(Lot lot) {
