@@ -218,10 +218,10 @@ export const HASTE = {
     };
     const saved = async () => {
       await page.getByRole("dialog").waitFor({ state: "detached" });
-      const { condition, description } = await staff.get(`${sale.api}/lots/1/entry`);
-      return [condition, description];
+      const { condition, notice } = await staff.get(`${sale.api}/lots/1/entry`);
+      return [condition, notice];
     };
-    await edit("Chipped", { description: "Blue" });
+    await edit("Chipped", { notice: "Blue" });
     assert.deepEqual(await saved(), ["Chipped", "Blue"]);
     await edit("Cracked", { condition: "Mended" });
     await sees(page, "dialog .fault", "has changed the condition meanwhile");

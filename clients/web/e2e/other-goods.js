@@ -1,7 +1,7 @@
 import assert from "node:assert/strict";
 import { mkdirSync, mkdtempSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
-import { fits, press, sees } from "./browser.js";
+import { fits, PHONE, press, sees } from "./browser.js";
 import { desk } from "./desk.js";
 import { photograph } from "./pictures.js";
 
@@ -62,6 +62,35 @@ export const OTHER_GOODS = {
     await finish(page, "2 lots");
     const rug = await entry("1");
     assert.deepEqual([rug.title, rug.reserve ?? 0], ["Rug", 0]);
+  },
+
+  async "an edit reaches no goods of the same title that have taken its lot's number"(world) {
+    const { api, entry } = await draft(world, "twins");
+    /** @param {object[]} chairs */
+    const list = (chairs) =>
+      world.cluster.staff.write(
+        "POST",
+        `${api}/lots`,
+        chairs.map((chair, i) => ({ lot: `${i + 2}`, title: "Chair", opening: 1000, ...chair })),
+      );
+    const wood = (/** @type {string} */ value) => [{ name: "Wood", value }];
+    for (const [field, values] of Object.entries({
+      description: ["Mahogany", "Pine"],
+      attributes: [wood("Mahogany"), wood("Pine")],
+      metadata: [wood("Mahogany"), wood("Pine")],
+      opening: [50_000, 1000],
+    })) {
+      const chairs = values.map((value) => ({ [field]: value }));
+      await list(chairs);
+      const page = await desk(world, "sales/twins/lots/2");
+      await page.setViewportSize(PHONE);
+      await press(page, "Edit entry");
+      await page.getByLabel("Reserve", { exact: true }).fill("900");
+      await list(chairs.toReversed());
+      await press(page, "Save lot");
+      await sees(page, "dialog .fault", `has changed the ${field} meanwhile`);
+      assert.equal((await entry("2")).reserve ?? 0, 0);
+    }
   },
 
   async "photographs reach no goods that have taken their lot's number"(world) {

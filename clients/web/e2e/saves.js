@@ -1,5 +1,5 @@
 import assert from "node:assert/strict";
-import { press, sees } from "./browser.js";
+import { PHONE, press, sees } from "./browser.js";
 import { check, choose, desk } from "./desk.js";
 import { liveSale } from "./live-sale.js";
 import { holdUp } from "./timing.js";
@@ -34,10 +34,12 @@ export const SAVES = {
     for (const [tab, label, slip, refusal] of [
       ["terms", "Buyer's premium", "42", "Not saved: another request has changed the premium"],
       ["bidders", "Spending limit", "50000", "Not saved: the last save may have been done"],
+      ["lots/1", "Opening", "10", "Not saved: the last save may have been done"],
     ]) {
       const page = await desk(world, `sales/slip-undone/${tab}`);
-      if (tab === "bidders") await press(page, "Edit");
-      else await sees(page, "button", "Save terms");
+      await page.setViewportSize(PHONE);
+      if (tab === "terms") await sees(page, "button", "Save terms");
+      else await press(page, "Edit");
       const box = page.getByLabel(label);
       const meant = await box.inputValue();
       await page.route(/based_on/, (route) => route.fetch().then(() => route.abort()));

@@ -45,6 +45,27 @@ export function mayBeSaved(error) {
   return error instanceof Problem && (leavesDoubt(error) || Boolean(error.body.inDoubt));
 }
 
+/**
+ * Guards the saves of a dialog that sends only what was edited. After a save in doubt nobody knows
+ * what counts as an edit, so only the same edits may be sent again.
+ * @param {() => Promise<void>} redraw the view from which the dialog is opened
+ * @returns {(edits: object, save: () => Promise<unknown>) => Promise<unknown>}
+ */
+export function doubtGuard(redraw) {
+  let inDoubt = "";
+  return async (edits, save) => {
+    const sent = JSON.stringify(edits);
+    if (inDoubt && sent !== inDoubt) {
+      await redraw();
+      throw new Error("Not saved: the last save may have been done. Cancel, and press Edit again");
+    }
+    return save().catch((error) => {
+      if (mayBeSaved(error)) inDoubt = sent;
+      throw error;
+    });
+  };
+}
+
 /** Says that fields which were to be saved no longer have the values that the page showed. */
 export class Clash extends Error {
   /**

@@ -3,7 +3,7 @@ import { admission } from "../common/admission.js";
 import { ask, badge, explain, field, h, select, table } from "../common/dom.js";
 import { signInOf } from "../common/page.js";
 import { Resender } from "../common/resender.js";
-import { Clash, mayBeSaved, newestRevision, saveFields } from "../common/revisions.js";
+import { Clash, doubtGuard, newestRevision, saveFields } from "../common/revisions.js";
 import { searchable, smallButton, tiles } from "./parts.js";
 import { eitherOrGroups } from "./either-or.js";
 import { revoke } from "./revoke.js";
@@ -145,8 +145,7 @@ function edit(desk, bidder) {
       ...(edited(buyerClass) && { buyer_class: buyerClass.value }),
     };
   };
-  /** What a save in doubt sent. Until that is settled, nobody knows what counts as an edit. */
-  let inDoubt = "";
+  const guarded = doubtGuard(desk.redraw);
   const resender = new Resender(desk.http);
   const add = async () => {
     const [target, body] = [desk.api + path`/bidders/${id.value.trim()}`, changes()];
@@ -155,15 +154,8 @@ function edit(desk, bidder) {
   };
   ask(bidder ? `Bidder ${bidder.bidder}` : "New bidder", fields, "Save", async () => {
     if (!bidder) return add();
-    const sent = JSON.stringify(changes());
-    if (inDoubt && sent !== inDoubt) {
-      await desk.redraw();
-      throw new Error("Not saved: the last save may have been done. Cancel, and press Edit again");
-    }
-    await save(desk, bidder, changes()).catch((error) => {
-      if (mayBeSaved(error)) inDoubt = sent;
-      throw error;
-    });
+    const edits = changes();
+    await guarded(edits, () => save(desk, bidder, edits));
   });
 }
 

@@ -1,6 +1,6 @@
 import { path, Problem } from "../client/http.js";
 import { ask, field, h, select } from "../common/dom.js";
-import { basedOn, newestRevision, unlessChanged } from "../common/revisions.js";
+import { basedOn, doubtGuard, newestRevision, unlessChanged } from "../common/revisions.js";
 
 /** @import { LotEntry } from "../client/types.js" */
 /** @import { Desk } from "./main.js" */
@@ -9,6 +9,9 @@ import { basedOn, newestRevision, unlessChanged } from "../common/revisions.js";
  * A control for one member of an entry.
  * @typedef {{element: HTMLElement, typed: () => string, value: () => unknown}} Control
  */
+
+/** What tells one lot's goods from another's. Many lots may share a title. */
+const GOODS = ["title", "description", "attributes", "metadata", "opening"];
 
 /** @param {string} text */
 const lines = (text) => text.split("\n").flatMap((line) => line.trim() || []);
@@ -149,7 +152,7 @@ function entryForm(desk, lot) {
 
 /**
  * Sends only what was changed, and is refused if a colleague has changed those fields since
- * they were shown, or the title, which may mean other goods.
+ * they were shown, or any that may mean other goods.
  * @param {Desk} desk
  * @param {LotEntry} lot
  */
@@ -162,15 +165,18 @@ export function editLot(desk, lot) {
     sameGoods,
     " If it has bids, these are the same goods",
   );
+  const guarded = doubtGuard(desk.redraw);
   ask(`Edit lot ${lot.lot}`, [fields, vouch], "Save lot", async () => {
     const target = desk.api + path`/lots/${lot.lot}`;
     const edit = `${target}/edit?same_goods=${sameGoods.checked}`;
     const edits = changes();
-    const compared = [...new Set(["title", ...Object.keys(edits)])];
+    const compared = [...new Set([...GOODS, ...Object.keys(edits)])];
     // After a refusal too, so that the next try starts from the lot as it is.
-    await unlessChanged(desk, `${target}/entry`, lot, compared, edits, (revision) =>
-      desk.http.write("POST", basedOn(edit, revision), edits),
-    ).finally(desk.redraw);
+    await guarded(edits, () =>
+      unlessChanged(desk, `${target}/entry`, lot, compared, edits, (revision) =>
+        desk.http.write("POST", basedOn(edit, revision), edits),
+      ).finally(desk.redraw),
+    );
   });
 }
 
