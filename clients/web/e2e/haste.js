@@ -195,7 +195,11 @@ export const HASTE = {
     for (const part of [".status", ".price", ".message"]) await isInSight(room, part);
     await fits(room, "room-message");
     await auctioneer.goto(`${sale.home}/auctioneer#token=${staff.token}`);
-    await sees(auctioneer, ".figures .badge", "Reserve");
+    await sees(auctioneer, ".figures .badge", "Reserve £");
+    const reserve = await auctioneer.locator(".figures .badge").elementHandle();
+    await sale.bidUpTo("b", 1, 220);
+    await sees(auctioneer, ".price", "£240");
+    assert.ok(await reserve?.evaluate((it) => it.isConnected), "a screen reader would repeat it");
     for (const size of [
       { width: 1366, height: 650 },
       { width: 1536, height: 730 },

@@ -97,7 +97,7 @@ boot(async (http) => {
   const ask = h("p", { class: "figure ask" }, "–");
   const leader = h("p", { class: "leader" });
   const left = h("p", { class: "left" });
-  const reserve = h("p", {});
+  const reserve = badge("");
   const source = h("p", { class: "source" });
   const step = h("p", { class: "step" });
   const calls = h("p", { class: "note calls", "data-tone": "plain" });
@@ -195,15 +195,9 @@ boot(async (http) => {
         : "",
     );
     const met = state.reserve_met ? "met" : "not met";
-    fill(
-      reserve,
-      entry?.reserve
-        ? badge(
-            `Reserve ${money.each(entry.reserve, state)} ${met}`,
-            state.reserve_met ? "good" : "pending",
-          )
-        : badge("No reserve"),
-    );
+    const amount = entry?.reserve;
+    setText(reserve, amount ? `Reserve ${money.each(amount, state)} ${met}` : "No reserve");
+    reserve.dataset.tone = !amount ? "" : state.reserve_met ? "good" : "pending";
   };
 
   /**
@@ -271,7 +265,7 @@ boot(async (http) => {
       "div",
       { class: "figures", "aria-live": "polite" },
       h("div", {}, label, price, h("div", { class: "lead" }, leader, source), left),
-      h("div", {}, h("p", { class: "eyebrow" }, "Asking"), ask, reserve, step),
+      h("div", {}, h("p", { class: "eyebrow" }, "Asking"), ask, h("p", {}, reserve), step),
     ),
     rostrum?.element ?? [calls, paused, messages],
   );
