@@ -50,6 +50,7 @@ import { warnOfUnclosedLots } from "./invoices.js";
 import { KEYS } from "./keys.js";
 import { PRINTING } from "./printing.js";
 import { outlastAProvidersToken, startProvider } from "./provider.js";
+import { RECOVERIES } from "./recoveries.js";
 import { intercept } from "./relay.js";
 import { SAVES } from "./saves.js";
 import { listLotsClosedOutOfSight, searchLargeSale } from "./searches.js";
@@ -250,6 +251,7 @@ for (const group of [
   SEALED,
   HASTE,
   LEAVINGS,
+  RECOVERIES,
   AIDS,
   CHARGES,
   OFFICE,

@@ -62,6 +62,7 @@ function connect({ http, sale, me, stream, catalogue, outbox, mine }, { account,
     account.take(registration);
   };
   mine.onlost = (lot) => news.lost(lot);
+  mine.readUnlisted = (lots) => catalogue.load(lots.filter((lot) => board.state(lot)));
   http.onsignedout = stream.onsignedout = () =>
     endSignIn(http, outbox.pending.length ? BID_IN_DOUBT : "");
   account.onunsaved = (error) => news.detailsUnsaved(error);

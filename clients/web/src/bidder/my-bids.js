@@ -21,6 +21,8 @@ export class MyBids {
   onread = () => {};
   /** Called for each lot on which a recovery has lost their saved bid. @type {(lot: string) => void} */
   onlost = () => {};
+  /** Reads lots that have left the list, to show if a recovery is why. @type {(lots: string[]) => Promise<void>} */
+  readUnlisted = async () => {};
 
   /** The version of each lot for whose standing they were last read. @type {Map<string, unknown>} */
   #askedAt = new Map();
@@ -93,6 +95,8 @@ export class MyBids {
       this.#watchList.take(first.watching ?? [], since);
       registration = first.registration;
     });
+    const listed = new Set(bids.map(({ lot }) => lot.lot));
+    await this.readUnlisted(this.#board.bidOn.filter((lot) => !listed.has(lot)));
     for (const lot of this.#board.takeMyBids(bids, sold)) this.onlost(lot);
     this.known = true;
     this.onread(bids, registration);

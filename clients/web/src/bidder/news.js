@@ -147,8 +147,10 @@ export class News {
   lost(lot) {
     const words =
       "The auction house's records have been restored, and your bid was lost. Bid again if you still want to.";
+    const { board } = this.#room.stream;
     this.toasts.withdraw("standing", lot);
-    this.answer(lot, words, "bad");
+    if (this.answers.get(lot)?.tone === "plain") this.answers.delete(lot);
+    this.answer(board.state(lot) ? lot : board.latest(lot), words, "bad");
   }
 
   chargesChanged() {

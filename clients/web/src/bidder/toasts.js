@@ -106,6 +106,8 @@ export class Toasts {
     const now = performance.now();
     for (const toast of this.#toasts.values()) {
       const { topic, lot } = toast;
+      // A recovery has lost the lot.
+      if (topic === "standing" && !this.#board.state(lot)) this.withdraw(topic, lot);
       toast.inSightSince = inSight(topic, lot) ? (toast.inSightSince ?? now) : undefined;
       if (now >= Math.min(toast.until, (toast.inSightSince ?? Infinity) + READ_MS))
         this.remove(topic, lot);

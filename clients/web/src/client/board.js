@@ -43,6 +43,8 @@ export class Board {
   #held = new Map();
   /** Lots on which their only bid has left a sealed book unplayed. @type {Set<string>} */
   #unplayed = new Set();
+  /** Lots that a recovery has lost, and what each offered again. @type {Map<string, string | undefined>} */
+  #gone = new Map();
   /** The sale's current lot. @type {string | null} */
   current = null;
 
@@ -55,10 +57,11 @@ export class Board {
   }
 
   /**
-   * The offering at which a lot's bidding goes on, after any struck bids.
+   * The offering at which a lot's bidding goes on, after any struck bids or lost re-offers.
    * @param {string} lot
    */
   latest(lot) {
+    for (let left = this.#gone.size; left > 0; left--) lot = this.#gone.get(lot) ?? lot;
     for (let left = this.#successors.size; left > 0; left--) lot = this.#successors.get(lot) ?? lot;
     return lot;
   }
@@ -103,6 +106,18 @@ export class Board {
     this.#reoffers.clear();
     this.#offerings.clear();
     for (const [earlier, later] of others) this.#noteReoffer(earlier, later);
+  }
+
+  /**
+   * Forgets a lot that a recovery has lost. The next list tells what became of a bid on it.
+   * @param {string} lot
+   */
+  forget(lot) {
+    this.#gone.set(lot, this.#lots.get(lot)?.reoffer_of);
+    for (const facts of [this.#lots, this.#words, this.#boughtAfter]) facts.delete(lot);
+    for (const [earlier, later] of [...this.#reoffers])
+      if (lot === earlier || lot === later) this.#forgetReoffer(earlier);
+    this.onchange();
   }
 
   /**
@@ -212,6 +227,7 @@ export class Board {
     if (reoffer_of && state.number && !isClosed(this.#lots.get(reoffer_of)?.status ?? "open"))
       this.#successors.set(reoffer_of, lot);
     if (isNewer) this.#lots.set(lot, state);
+    this.#gone.delete(lot);
     this.onchange();
   }
 
@@ -292,18 +308,30 @@ export class Board {
     for (const bid of bids) this.takeMyBid(bid);
     const listed = new Set(bids.flatMap(({ lot }) => this.offerings(lot.lot)));
     const lost = this.bidOn.filter((lot) => !listed.has(lot) && this.#predatesRecovery(lot));
+    const news = lost.filter((lot) => !this.#standsOnEarlier(lot, listed));
     for (const facts of [this.#mine, this.#held, this.#cuts, this.#unplayed, this.#dropped])
       for (const lot of lost) facts.delete(lot);
     this.onchange();
-    return lost;
+    return news;
   }
 
   /**
-   * Whether the bidder's bid was last heard of before a recovery that the lot has been through.
+   * Whether a bid on a lost re-offer was only carried there, from a lot that still has it.
+   * @param {string} lot
+   * @param {Set<string>} listed
+   */
+  #standsOnEarlier(lot, listed) {
+    const earlier = this.latest(lot);
+    return listed.has(earlier) && this.highest(earlier) === this.highest(lot);
+  }
+
+  /**
+   * Whether the bidder's bid was last heard of before a recovery that changed the lot or lost it.
    * @param {string} lot
    */
   #predatesRecovery(lot) {
     const { version, amount } = this.#mine.get(lot) ?? {};
+    if (this.#gone.has(lot)) return true;
     return Boolean(amount) && epochOf(version) < epochOf(this.#lots.get(lot)?.version);
   }
 

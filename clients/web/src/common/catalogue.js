@@ -6,7 +6,7 @@ import { lotNumber } from "./words.js";
 
 /** @import { Board } from "../client/board.js" */
 /** @import { Http } from "../client/http.js" */
-/** @import { LotEntry } from "../client/types.js" */
+/** @import { LotEntry, LotState } from "../client/types.js" */
 
 /** @typedef {"small" | "medium" | "large"} Size */
 
@@ -212,13 +212,26 @@ export class Catalogue {
   /** @param {string} lot */
   async read(lot) {
     const [asked, basis] = [this.#revision, this.saleRevision];
+    const known = this.#board.state(lot);
     try {
       const entry = await this.#http.get(path`/v1/sales/${this.#sale}/lots/${lot}/entry`);
       this.#take(entry, asked, basis);
     } catch (error) {
       if (error instanceof Problem && !error.passing) this.#missing.add(lot);
-      throw error;
+      const isLost = error instanceof Problem && error.code === "no_such_lot" && known;
+      if (!isLost) throw error;
+      await this.#forget(known);
     }
+  }
+
+  /**
+   * Only a recovery takes a lot from a published sale.
+   * @param {LotState} known the lot's state when it was asked for
+   */
+  async #forget(known) {
+    if (this.#board.state(known.lot) !== known) return;
+    this.#board.forget(known.lot);
+    if (known.reoffer_of) await this.read(known.reoffer_of);
   }
 
   /**
