@@ -24,8 +24,10 @@ SOON_SECONDS = 10
 class Bidder(threading.Thread):
     """Raises one sale's price, one bid at a time, and retries each under its key."""
 
-    def __init__(self, cluster: Cluster, sale: str) -> None:
+    def __init__(self, cluster: Cluster, sale: str, outlasts_pauses: bool = False) -> None:
         super().__init__(daemon=True)
+        self.outlasts_pauses = outlasts_pauses
+        self.keys: dict[int, str] = {}
         self.cluster, self.lot = cluster, f"/v1/sales/{sale}/lots/1"
         terms = {"title": sale, "currency": "GBP", "registration": "open", "soft_close_ms": 0}
         cluster.do("PUT", f"/v1/sales/{sale}", {**terms, "increments": [{"from": 0, "step": 1}]})
@@ -43,7 +45,8 @@ class Bidder(threading.Thread):
 
     def bid(self, number: int) -> kit.Answer:
         body, token = {"amount": number + 1, "kind": "exact"}, self.tokens[number % 2]
-        return self.cluster.call("POST", f"{self.lot}/bids", body, token, f"bid-{number}")
+        key = self.keys.get(number, f"bid-{number}")
+        return self.cluster.call("POST", f"{self.lot}/bids", body, token, key)
 
     def run(self) -> None:
         while not self.stopping.wait(0.2):
@@ -52,6 +55,9 @@ class Bidder(threading.Thread):
                 self.receipts.append((time.monotonic(), answer.body))
             else:
                 self.errors += 1
+                if self.outlasts_pauses and answer.status == 409 and b"paused" in answer.body:
+                    # That refusal is its key's answer for good.
+                    self.keys[len(self.receipts)] = f"again-{self.errors}"
 
     def first_since(self, moment: float) -> float | None:
         return next((at - moment for at, _ in self.receipts if at > moment), None)
@@ -175,7 +181,7 @@ def drill(cluster: Cluster) -> None:
         site.restart("books", "g1")
     if event.startswith("zone"):
         site.join("l4", "l5", "l6")
-    bidders = [Bidder(site, f"s{n}") for n in range(len(site.ledgers))]
+    bidders = [Bidder(site, f"s{n}", event == "power-cut") for n in range(len(site.ledgers))]
     time.sleep(3)
 
     began = time.monotonic()
