@@ -55,7 +55,7 @@ Promise 7 leaves out a gateway that is dead or has lost its lease, and up to 59 
 | | `past_sales.py kills` | 90 pages, 45 old keys, 1,537 events | Held |
 | | `cold_store_faults.py kills` | 60 pages and 32 old keys, after six faults and a restore | Held |
 | | `cold_store_faults.py periods` | Pages, old keys, backups and objects after 3 and 21 days | Held |
-| `f363602c` | `lost_cell.py two`, on three cores | Receipts and books, with the directory lost too | Answers held. **The other cell had a gap of 1.62 s,** against an aim of 1 |
+| `f363602c` | `lost_cell.py two`, on three cores | Receipts and books, with the directory lost too | Answers held. **The other cell had a gap of 1.62 s,** against an aim of 1. One run before 0.8.0, on four cores, had 0.51 s; the first was not traced |
 | | The same on six, to see when that gap falls | | Held. It was 0.55 s, late in the restore |
 | | `cold_store_faults.py cell` | 180 pages | Held |
 | | `cold_store.py` | 60 pages, as the store is down, rekeyed, restored from and lost | Held |

@@ -24,3 +24,4 @@ It is not built. The model counts a message as it is sent, so the product would 
   Raising the term first would make every vouch that fails for want of the store pause the sales. An owner that took the term from the store could share it with a vouch that is under way. I tried neither.
 - **A start behind a cut, in a larger cluster.** Waiting shard by shard needs the witness to keep the old time for some shards and not for others, or else [the second way to be proven](bugs/started-behind-a-cut.md) that was given up. I did not try again.
 - **A heartbeat from an empty node ends a start's doubt.** Not counting an unproven voter would make two restarts beside a reboot wait for the store. The case needs lost nodes that ran on, which give receipts until they read the archive anyway. It is unchanged, and was not reproduced.
+- **A store that hangs** is noticed after up to 4 s, and the manual now says so. A shorter limit would withdraw absences beside a store that is only slow.

@@ -37,8 +37,8 @@ MUTATIONS = {
     "count blank answers": ("Recovering", "mostVotersRemember(members) ||", "true ||"),
     "a vouch excuses any silence": (
         "Recovering",
-        "(isLost(name) ||",
-        "(waiver.getLostCount() > 0 ||",
+        "waiver.getLostList().contains(name)",
+        "waiver.getLostCount() > 0",
     ),
     "a vouch keeps the term": ("Recovering", "state.observeTerm(given.getTerm());", ""),
     "acknowledge before the sync": ("RaftOutput", "index <= log.synced()", "true"),
