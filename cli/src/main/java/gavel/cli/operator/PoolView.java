@@ -1,5 +1,6 @@
 package gavel.cli.operator;
 
+import gavel.ports.Release;
 import gavel.protocol.directory.Ask;
 import gavel.protocol.directory.BroadcasterPool;
 import gavel.protocol.directory.NodeRecord;
@@ -23,7 +24,7 @@ record PoolView(int addresses, long pages, long places, int leftOutInAll, List<L
 
   /** Null if the cluster has no broadcaster, or cannot say. */
   static @Nullable PoolView of(Ledgers ledgers, Survey survey) {
-    if (!survey.serving()) {
+    if (!survey.serving() || survey.format() < Release.OLDEST_SERVED_FORMAT) {
       return null;
     }
     List<NodeRecord> nodes = survey.statuses().values().stream().map(NodeStatus::getNode).toList();

@@ -265,6 +265,7 @@ class DrainAndVouchTest {
         var replica = status.addReplicasBuilder().setShard(shard).setFencingToken(first);
         replica
             .setOwner(owner)
+            .setFormat(AuctionMachine.FORMAT)
             .setAwaitsBooks(held)
             .setLeader(name)
             .setProven(awaited.isEmpty())
