@@ -118,3 +118,24 @@ Its 97 rounds broke no promise, and no process stopped.
 | The gateways | 499, 444 | 502, 476 | 503, 491 | 506, 497 | 516, 519 | 524, 519 |
 
 In the second hour the ledgers gained 0.3 to 0.8 MB a minute, and one was flat for the last half hour. That is a little less than before, but it is not level, and I still have not shown why.
+
+## What rises
+
+The soak ran on `ef269d6e` for an hour at nearly four times the load, so that the caches were full within 20 minutes. It ran at low priority on a machine with a load average near 80, and broke no promise.
+Every two minutes we read each ledger's mappings, the JVM's own account, and malloc's. This is a ledger in which no collection was ever forced.
+
+| MB at minute | 10 | 20 | 31 | 41 | 50 | 60 |
+|---|---|---|---|---|---|---|
+| Resident | 518 | 612 | 650 | 653 | 668 | 693 |
+| Of that, the heap | 187 | 250 | 280 | 282 | 286 | 311 |
+| malloc's arenas | 118 | 143 | 149 | 148 | 158 | 157 |
+| In use in those | 120 | 131 | 133 | 134 | 138 | 135 |
+| Compiled code | 75 | 81 | 83 | 85 | 87 | 88 |
+
+**It is the heap's free space, and no leak was found.** In another ledger, live objects came to 180.6, 179.7 and 179.8 MB at minutes 31, 50 and 61. G1 takes more in steps of 10 to 40 MB, and gives it back only when over 35% is free.
+So the heap wanders: the third ledger's went from 274 to 310 and back to 289, and the counted one's from 264 to 332. Over an hour that looks like a slope, which is what I had taken it for. I had also suspected RocksDB and malloc, and they were level from minute 20.
+
+The heap cannot pass 640 MB, and all else came to under 390. So a ledger stays near 1 GB at worst, within the advised 2 GiB. The bound of 650 MB that is stated above does not hold on a starved machine.
+Nothing was changed. A smaller free share would collect more often, to save memory that is already allowed for. Compiled code still gained 0.2 MB a minute, within its own limit, and nothing has run for a day.
+
+One gateway rose in the same steps, to 763 MB. Its heap was then 600 MB, of which 46 were live.
