@@ -86,6 +86,7 @@ function script({ page, tap, sale, rivalBids, closeLot }) {
     ["its stream lags again", () => tap.hold(), []],
     ["it bids again, too low to lead", () => bids(300), A(bid(30_000, 38_820))],
     ["it hears the price", () => tap.release(), []],
+    ["its bid is too old for a ping to date it", () => wait(500), []],
     ["a beat is a little late", () => beat(250), []],
     ["a beat is later", () => beat(350), A(PING)],
     ["another is as late", () => beat(350), []],
