@@ -141,6 +141,20 @@ class ReconciliationTest {
     assertThat(room.settlement("1").getSettlement().getSequence()).isEqualTo((7L << 32) + 1);
   }
 
+  /** An event's id is made of its sale, lot and sequence. */
+  @Test
+  void aLotThatIsEnteredAgainTakesNoLostEventsId() {
+    var room = Saleroom.of(terms(), lot("1"));
+    room.machine.apply((7L << 32) + 5, room.now, List.of());
+
+    accepted(room.send(room.staff().setPutLot(lot("2"))));
+
+    assertThat(
+            room.ask(Saleroom.query(Query.Kind.HISTORY).setLot("2")).getHistory().getEventsList())
+        .isNotEmpty()
+        .allMatch(it -> it.getSequence() > 7L << 32);
+  }
+
   @Test
   void aNewReceiptDoesNotTakeTheIdOfALostOne() {
     accepted(restored.send(restored.staff().setKey("r").setResume(Resume.getDefaultInstance())));
