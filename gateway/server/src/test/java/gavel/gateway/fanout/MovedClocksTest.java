@@ -5,14 +5,12 @@ import static gavel.gateway.fanout.SeededLane.LOTS;
 import static gavel.gateway.fanout.SeededLane.SALE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
-import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.gateway.admission.ClientMemory;
 import gavel.gateway.json.Fields;
 import gavel.gateway.json.Times;
 import gavel.protocol.auction.LotView;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.UnaryOperator;
@@ -31,36 +29,18 @@ class MovedClocksTest {
   private final FakeSockets sockets = new FakeSockets();
   private final Fanout fanout = lane.fanout(sockets, new ClientMemory(1 << 30));
 
-  private final class Page {
-    final FakeSockets.Socket socket = sockets.new Socket(this::take);
-    final Screen screen = fanout.open(socket, this::newWatch);
-    final boolean hasPart = lane.random.nextInt(3) == 0;
-
-    /** What it has been told in words since it joined, but for lot 0. */
-    final List<String> told = new ArrayList<>();
-
+  /** It keeps what it is told in words, but for lot 0. */
+  private final class Page extends JoinedPage {
     Page(boolean knowsClocks) {
-      screen.join(SALE);
+      super(lane, sockets, fanout);
       if (knowsClocks) {
         screen.allowClocks();
       }
-      String lots = IntStream.range(0, LOTS).mapToObj(n -> "\"" + n + "\"").collect(joining(","));
-      String join =
-          "{\"sale\":\"%s\",\"lots\":[%s],\"versions\":[%s1]}"
-              .formatted(SALE, lots, "1,".repeat(LOTS - 1));
-      Join.of(Fields.parse(join.getBytes(UTF_8)), LOTS).applyTo(screen);
+      join(1);
     }
 
-    private Watch newWatch(Screen on, Feed feed) {
-      return new Watch(on, feed) {
-        @Override
-        protected boolean isPlain() {
-          return !hasPart;
-        }
-      };
-    }
-
-    private void take(List<byte[]> frames) {
+    @Override
+    void take(List<byte[]> frames) {
       lane.spend(NANOS_A_WRITE);
       for (byte[] frame : frames) {
         String text = new String(frame, UTF_8);

@@ -219,6 +219,7 @@ class ScreenTest implements Pressure {
     String join = "{\"sale\":\"s\",\"lots\":[\"1\",\"2\"]}";
     Join.of(Fields.parse(join.getBytes(UTF_8)), 2).applyTo(screen);
     screen.write();
+    screen.queuedSoon = false;
 
     lane.feeds.acquire(Topics.of("s", "2"), null).answered(new Outcome.Done<>(ByteString.EMPTY));
 

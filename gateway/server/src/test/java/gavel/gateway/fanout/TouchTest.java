@@ -5,18 +5,20 @@ import static gavel.gateway.fanout.SeededLane.LOTS;
 import static gavel.gateway.fanout.SeededLane.SALE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
-import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.gateway.admission.ClientMemory;
 import gavel.gateway.json.Fields;
 import gavel.protocol.auction.LotView;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What joined pages are told of an outage, and of the gaps that follow it. */
+@ParameterizedClass
+@ValueSource(booleans = {false, true})
 class TouchTest {
   private static final int PAGES = 100;
 
@@ -24,50 +26,32 @@ class TouchTest {
   private final FakeSockets sockets = new FakeSockets();
   private final Fanout fanout = lane.fanout(sockets, new ClientMemory(1 << 30));
 
-  TouchTest() {
-    lane.crowdArrives = () -> false;
+  TouchTest(boolean crowdArrives) {
+    lane.crowdArrives = () -> crowdArrives;
   }
 
-  private final class Page {
-    final FakeSockets.Socket socket = sockets.new Socket(this::take);
-    final Screen screen = fanout.open(socket, this::newWatch);
-    final boolean hasPart = lane.random.nextInt(3) == 0;
-    final List<String> told = new ArrayList<>();
+  private final class Page extends JoinedPage {
     boolean looks;
 
     Page(boolean knowsTouch, long version) {
-      screen.join(SALE);
+      super(lane, sockets, fanout);
       screen.allowClocks();
       if (knowsTouch) {
         screen.allowTouch();
       }
-      join(LOTS, version);
+      join(version);
     }
 
-    void join(int count, long version) {
-      screen.join(SALE);
-      String lots = IntStream.range(0, count).mapToObj(n -> "\"" + n + "\"").collect(joining(","));
-      String versions = IntStream.range(0, count).mapToObj(_ -> "" + version).collect(joining(","));
-      String join =
-          "{\"sale\":\"%s\",\"lots\":[%s],\"versions\":[%s]}".formatted(SALE, lots, versions);
-      Join.of(Fields.parse(join.getBytes(UTF_8)), LOTS).applyTo(screen);
-    }
-
-    private Watch newWatch(Screen on, Feed feed) {
-      return new Watch(on, feed) {
-        @Override
-        protected boolean isPlain() {
-          return !hasPart;
-        }
-      };
-    }
-
-    private void take(List<byte[]> frames) {
+    @Override
+    void take(List<byte[]> frames) {
       for (byte[] frame : frames) {
         if ((frame[0] & 0x0F) == 1) {
           String text = new String(frame, UTF_8);
           Fields message = Fields.parse(text.substring(text.indexOf("{\"")).getBytes(UTF_8));
-          told.add(message.text("type", 32));
+          String type = message.text("type", 32);
+          if (!(type.equals("lull") && lane.isCrowdArriving())) {
+            told.add(type);
+          }
           looks = message.has("look") ? message.flag("look") : looks;
         } else if (frame.length > 8) {
           told.add("update");
@@ -160,7 +144,7 @@ class TouchTest {
     lane.setReachable(false);
     List<Page> pages = join(true, 1);
     assertEachIsTold(pages, "out_of_touch");
-    pages.forEach(page -> page.join(LOTS, 1));
+    pages.forEach(page -> page.join(1));
     assertEachIsTold(pages, "out_of_touch");
     lane.setReachable(true);
     settle();
@@ -195,6 +179,8 @@ class TouchTest {
   void manyGapsAreOneMessageToAPageThatHadWholeStates() {
     List<Page> pages = watching(true);
     IntStream.range(0, 30).forEach(_ -> gap());
+    // The news of ends that are far off waits until a crowd is in.
+    lane.crowdArrives = () -> false;
     assertEachIsTold(pages, "clocks");
   }
 
