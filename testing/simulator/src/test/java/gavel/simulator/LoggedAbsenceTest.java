@@ -4,7 +4,11 @@ import static gavel.simulator.ArchivedSale.A_WHILE_MILLIS;
 import static gavel.simulator.ArchivedSale.LOT;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import gavel.protocol.Epoch;
 import gavel.protocol.auction.Result;
+import gavel.protocol.directory.Answer;
+import gavel.protocol.directory.Ask;
+import gavel.protocol.directory.Reconcile;
 import gavel.protocol.directory.ReplicaStatus;
 import java.util.ArrayList;
 import java.util.List;
@@ -411,6 +415,21 @@ class LoggedAbsenceTest {
         .filteredOn(it -> it.getOpenLots() > 0)
         .singleElement()
         .matches(ReplicaStatus::getAwaitsBooks);
+
+    Machine owner = trio.sale.owner();
+    for (ReplicaStatus shard : Cluster.replicasOn(owner)) {
+      if (shard.getOpenLots() > 0) {
+        long epoch = Epoch.of(shard.getFencingToken());
+        var books = Reconcile.newBuilder().setShard(shard.getShard()).setEpoch(epoch);
+        Answer answer =
+            trio.sale.answer(
+                done ->
+                    trio.sale.operator.ask(owner.name, Ask.newBuilder().setReconcile(books), done));
+        assertThat(answer.getStatus()).as("%s", answer).isEqualTo(Answer.Status.OK);
+      }
+    }
+    assertThat(trio.sale.view(LOT).getPrice()).isEqualTo(trio.price);
+    trio.assertIsPaused();
   }
 
   /** The bid is only on C, since the archive takes nothing but releases and claims. */

@@ -226,7 +226,7 @@ class LostCellTest {
 
     site.vouchFor(30_000);
 
-    site.requireKept(price, settled);
+    site.requireWhole(price, settled);
   }
 
   /** If they saw no absence, they are like a cell that was cut off and now reaches the store. */

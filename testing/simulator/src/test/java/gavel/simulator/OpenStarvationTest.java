@@ -29,13 +29,14 @@ class OpenStarvationTest extends ClosingLot {
   /** A bid does not overtake the saves that have had their turn, but those are at most two. */
   @Test
   void aFloodOfLargeSavesStillStopsAnotherSalesBid() {
-    long longest =
+    List<Long> waits =
         IntStream.range(0, 12)
-            .mapToLong(delay -> new OpenStarvationTest().millisBehindAFlood(delay))
-            .max()
-            .orElseThrow();
+            .mapToObj(delay -> new OpenStarvationTest().millisBehindAFlood(delay))
+            .toList();
 
-    assertThat(longest).isBetween(2L * MILLIS_A_SAVE, 3L * MILLIS_A_SAVE - 1);
+    assertThat(waits)
+        .allMatch(wait -> wait >= MILLIS_A_SAVE && wait <= 2 * MILLIS_A_SAVE + 100)
+        .anyMatch(wait -> wait >= 2 * MILLIS_A_SAVE);
   }
 
   private long millisBehindAFlood(int delay) {
