@@ -10,6 +10,9 @@ import gavel.protocol.auction.Query;
 
 /** A sale's conditions. They are apart from its terms, which every watcher is sent. */
 final class ConditionsRoutes {
+  /** JSON may spell one character as two escapes of six bytes. */
+  static final int MAX_BODY = 12 * SaleConditions.MAX_CHARS + Route.SMALL_BODY;
+
   private ConditionsRoutes() {}
 
   static void put(ApiCall call) {

@@ -29,7 +29,7 @@ record Route(
   static final int LARGE_BODY = 32 << 20;
 
   /** A body, its fields and the command that is made of them. */
-  private static final int SMALL_GROWTH = 8;
+  static final int SMALL_GROWTH = 8;
 
   /** A list is held as rows and cells until it has all been dealt with. */
   static final int LIST_GROWTH = 100;

@@ -119,7 +119,9 @@ final class Routes {
           Route.of(GET, SALE, ANYONE, SaleRoutes::get),
           Route.of(PUT, SALE, ADMIN, SaleRoutes::put).conditional().withQuery("home"),
           Route.of(GET, SALE + "/conditions", ANYONE, ConditionsRoutes::get).withQuery("version"),
-          Route.of(PUT, SALE + "/conditions", ADMIN, ConditionsRoutes::put).conditional(),
+          Route.of(PUT, SALE + "/conditions", ADMIN, ConditionsRoutes::put)
+              .conditional()
+              .withBodyOf(ConditionsRoutes.MAX_BODY, Route.SMALL_GROWTH),
           Route.of(GET, SALE + "/summary", VIEWER, SaleRoutes::summary),
           Route.of(GET, SALE + "/history", VIEWER, SaleRoutes::history).paged("names"),
           Route.of(GET, SALE + "/owner", VIEWER, SaleRoutes::owner),

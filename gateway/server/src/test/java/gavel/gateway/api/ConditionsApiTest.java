@@ -26,6 +26,14 @@ class ConditionsApiTest extends HouseFixture {
   }
 
   @Test
+  void theLongestConditionsFitInAnyScript() {
+    timedSale("");
+    String text = "\uD840\uDC00".repeat(100_000);
+    put(CONDITIONS, admin, "{'text':'" + text + "'}").is(200, "conditions_version=1");
+    assertThat(get(CONDITIONS, admin).is(200).json().get("text").asText()).isEqualTo(text);
+  }
+
+  @Test
   void aStandingMaximumOutlastsANewVersionButARaiseMustAcceptIt() {
     timedSale("");
     put(CONDITIONS, admin, "{'text':'As seen.'}").is(200);
