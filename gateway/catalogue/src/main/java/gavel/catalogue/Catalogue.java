@@ -21,12 +21,10 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -188,11 +186,6 @@ public final class Catalogue {
       catalogue.schedule(entries, sale, hints, about);
     }
     List<LotSpec> lots = entries.stream().map(entry -> entry.lot().build()).toList();
-    if (sale.getGatesFiles()) {
-      Set<String> seen = new HashSet<>();
-      about.addAllSharedTitles(
-          lots.stream().map(LotSpec::getTitle).filter(it -> !seen.add(it)).distinct().toList());
-    }
     var put = PutLots.newBuilder().addAllLots(lots).setFile(about);
     List<Row> rows = entries.stream().map(Entry::row).toList();
     ZoneId zone = Objects.requireNonNullElse(zone(sale, hints), ZoneId.of("UTC"));

@@ -106,7 +106,8 @@ class CatalogueApiTest extends ApiFixture {
   void aFileChangesOnlyItsOwnColumnsAndAnOldCellUndoesNoEdit() {
     importFile("Lot,Title,Opening,Year 2020\n2,Untitled,300,Shown\n", "?map=Year+2020:Attribute")
         .is(200, "updated=1");
-    importFile(FILE.replace("Paul Nash", "John Nash"), "").is(200, "updated=1");
+    importFile(FILE.replace("Paul Nash", "John Nash"), "").is(422, "needs_same_goods=true");
+    importFile(FILE.replace("Paul Nash", "John Nash"), "?same_goods=true").is(200, "updated=1");
     get(SALE + "/lots/2/entry", NOBODY)
         .is(200, "attributes/0/value=John Nash", "attributes/2/name=Year 2020");
     post(LOT + "/edit", admin, "{'metadata':[{'name':'Stock Number','value':'S-9'}]}").is(200);

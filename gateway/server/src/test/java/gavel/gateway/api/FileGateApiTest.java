@@ -10,6 +10,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What holds for every kind of file. A route that takes one must be listed here. */
 class FileGateApiTest extends PlatformSaleFixture {
@@ -78,6 +79,18 @@ class FileGateApiTest extends PlatformSaleFixture {
     return Stream.of("/lots", "/bidders", "/book", "/calls", "/running-order", "/results")
         .map(path -> read(path).text())
         .toList();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {BIDS, CALLS})
+  void aRowDoesNotFollowItsPaddleToAnotherClient(String route) {
+    String rows = route.equals(BIDS) ? "Lot,Amount,%s\n1,300,%s" : "Lot,%s\n1,%s";
+    file(route, rows.formatted("Paddle", 1)).is(200);
+    put(SALE + "/bidders/ada", admin, "{'paddle':9}").is(200);
+    put(SALE + "/bidders/ben", admin, "{'paddle':1}").is(200);
+    assertThat(file(route, rows.formatted("Paddle", 1)).is(422).text()).contains("another client");
+    file(route, rows.formatted("Paddle", 9)).is(200);
+    file(route, rows.formatted("Bidder", "ben")).is(200);
   }
 
   @Test

@@ -14,6 +14,11 @@ class OtherGoodsApiTest extends PlatformSaleFixture {
   private static final String SHIFTED = HEADER + "\n1,Ring,100\n2,Vase,100\n3,Desk,100\n4,Rug,100";
   private static final String ENTRY = "/lots/1/entry";
 
+  private Reply correct(String rows) {
+    file(CATALOGUE, rows).is(422, "needs_same_goods=true");
+    return file(CATALOGUE + "?same_goods=true", rows);
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {
@@ -76,7 +81,42 @@ class OtherGoodsApiTest extends PlatformSaleFixture {
     file(CATALOGUE, chairs.formatted(1, 2)).is(200);
     write("/lots/1/edit", "{'reserve':90000}").is(200);
     file(CATALOGUE, chairs.formatted(2, 1)).is(422, "errors/0/cell=B3");
-    file(CATALOGUE, chairs.formatted(1, 2).replace("Oak", "Elm")).is(200, "updated=1");
+    correct(chairs.formatted(1, 2).replace("Oak", "Elm")).is(200, "updated=1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"Chair,100,Pine", "Chair,100,", "Armchair,100,Oak", "Lamp,100,Oak"})
+  void aRowThatDropsAWordOfItsLotMayBeOfOtherGoods(String row) {
+    String header = HEADER + ",Description\n";
+    file(CATALOGUE, header + "4,Chair,100,Oak\n5,Chair,100,Pine").is(200);
+    write("/lots/4/edit", "{'reserve':90000}").is(200);
+    file(CATALOGUE, header + "4," + row).is(422, "errors/0/cell=B2", "needs_same_goods=true");
+    // An old cell is passed over, which would leave the typed reserve too.
+    for (String query : new String[] {"", "?edits=keep"}) {
+      file(CATALOGUE + query, HEADER + ",Description,Reserve\n4," + row + ",")
+          .is(422, "needs_same_goods=true");
+    }
+    file(CATALOGUE, header + "4,A fine chair,100,\"Old OAK, carved\"").is(200, "updated=1");
+    read("/lots/4/entry").is(200, "reserve=90000");
+  }
+
+  @Test
+  void soMayOneThatOnlyAddsWordsIfTheyAreAnotherLots() {
+    String header = HEADER + ",Description\n";
+    file(CATALOGUE, header + "4,Chair,100,\n5,Chair,100,Pine").is(200);
+    write("/lots/4/edit", "{'reserve':90000}").is(200);
+    file(CATALOGUE, header + "4,Chair,100,Pine\n5,Lamp,100,Brass").is(422, "errors/0/cell=B2");
+  }
+
+  @Test
+  void aTypedTitleIsNotKeptOverTheCellsOfOtherGoods() {
+    String header = HEADER + ",Reserve,Consignor\n";
+    file(CATALOGUE, header + "4,Lamp,10,15,smith\n5,Gorgian desk,500,900,vey").is(200);
+    write("/lots/5/edit", "{'title':'Georgian desk'}").is(200);
+    String next = header + "4,Jug,20,,jones\n5,Lamp,10,15,smith\n6,Georgian desk,500,900,vey";
+    file(CATALOGUE + "?edits=keep", next).is(422, "errors/0/cell=B3", "needs_same_goods=true");
+    file(CATALOGUE + "?edits=replace", next).is(200);
+    read("/lots/5/entry").is(200, "title=Lamp", "reserve=1500");
   }
 
   @Test
@@ -85,7 +125,7 @@ class OtherGoodsApiTest extends PlatformSaleFixture {
     file(CATALOGUE, pictures.formatted(4, 5)).is(200);
     write("/lots/4/edit", "{'reserve':90000}").is(200);
     file(CATALOGUE, pictures.formatted(5, 4)).is(422, "errors/0/cell=B3");
-    file(CATALOGUE, pictures.formatted(4, 5).replace("Miro", "Smith")).is(200, "updated=1");
+    correct(pictures.formatted(4, 5).replace("Miro", "Smith")).is(200, "updated=1");
     read("/lots/4/entry").is(200, "reserve=90000");
   }
 
@@ -140,7 +180,7 @@ class OtherGoodsApiTest extends PlatformSaleFixture {
   void aCorrectedTitleKeepsTheRest() {
     write("/lots/1/edit", "{'reserve':90000}").is(200);
     file(CATALOGUE, HEADER + ",Description\n1,A blue vase,100,Ming").is(200, "updated=1");
-    file(CATALOGUE, HEADER + ",Description\n1,An urn,100,Ming").is(200, "updated=1");
+    correct(HEADER + ",Description\n1,An urn,100,Ming").is(200, "updated=1");
     write("/lots/1/edit", "{'title':'A jar'}").is(200);
     file(CATALOGUE, HEADER + "\n1,An urn,100").is(200, "kept_edits=1");
     read(ENTRY).is(200, "reserve=90000");
@@ -155,10 +195,10 @@ class OtherGoodsApiTest extends PlatformSaleFixture {
             "{'attributes':[{'name':'Artist','value':'After'},{'name':'Medium','value':'Oil'},"
                 + "{'name':'Origin','value':'Wales'}]}")
         .is(200);
-    file(CATALOGUE, file.formatted("Print")).is(200, "updated=1", "kept_edits=3");
+    correct(file.formatted("Print")).is(200, "updated=1", "kept_edits=3");
     read("/lots/4/entry")
         .is(200, "attributes/0/value=After", "attributes/1/value=Print", "attributes/3=");
-    file(CATALOGUE, file.formatted("Print").replace("Gwen", "Augustus"))
+    file(CATALOGUE + "?same_goods=true", file.formatted("Print").replace("Gwen", "Augustus"))
         .is(422, "errors/0/cell=D2", "errors/1=");
   }
 

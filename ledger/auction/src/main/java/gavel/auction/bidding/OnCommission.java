@@ -159,8 +159,9 @@ public final class OnCommission {
           Code.TOO_LARGE.result("a list may have " + SizeLimits.MAX_CLIENT_BIDS + " bids"));
     }
     List<ClientBid> rows = new Respellings(workingSet).asStored(sale, given);
+    var gate = new FileGate(workingSet, sale, command);
     Problems problems =
-        check(sale, command, given.toBuilder().clearBids().addAllBids(rows).build());
+        check(sale, command, gate, given.toBuilder().clearBids().addAllBids(rows).build());
     if (problems.any()) {
       return new Decided(problems.refusal());
     }
@@ -176,6 +177,9 @@ public final class OnCommission {
     var lowerings = new OlderLowerings(workingSet, sale);
     if (workingSet.shard.features().weighsCells() && !readHistories(sale, list, lowerings)) {
       return Wait.IMPORT;
+    }
+    if (!list.getDryRun()) {
+      gate.keepCells();
     }
     for (ClientBid bid : list.getBidsList()) {
       Lot lot = lotOfRow(sale, workingSet.lot(sale, bid.getLot()));
@@ -306,9 +310,8 @@ public final class OnCommission {
             + " lot, and take that out");
   }
 
-  private Problems check(Sale sale, Command command, ClientBids list) {
+  private Problems check(Sale sale, Command command, FileGate gate, ClientBids list) {
     List<ClientBid> bids = list.getBidsList();
-    var gate = new FileGate(workingSet, sale, command);
     var groups = new ListedGroups();
     var problems = new Problems();
     for (int i = 0; i < bids.size(); i++) {

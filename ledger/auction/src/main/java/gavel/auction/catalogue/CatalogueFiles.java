@@ -58,8 +58,7 @@ final class CatalogueFiles {
     OtherGoods.Ruling ruling = goods.judge(before, given);
     LotCells cells =
         workingSet.shard.features().weighsCells() && SizeLimits.isId(id)
-            ? new LotCells(
-                workingSet, sale, ruling.columns(), part.getLotsList(), given, id, row, problems)
+            ? new LotCells(workingSet, sale, ruling, part.getLotsList(), given, id, row, problems)
             : null;
     if (cells == null && !file.getAbsentList().contains(LotSpec.RESERVE_FIELD_NUMBER)) {
       spec.setReserve(new ReserveCells(workingSet).merge(sale, before, given.getReserve(), row));

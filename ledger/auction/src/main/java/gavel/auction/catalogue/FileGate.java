@@ -7,6 +7,7 @@ import gavel.auction.state.Bidder;
 import gavel.auction.state.Code;
 import gavel.auction.state.Keys;
 import gavel.auction.state.Lot;
+import gavel.auction.state.Offerings;
 import gavel.auction.state.Problems;
 import gavel.auction.state.Sale;
 import gavel.auction.state.WorkingSet;
@@ -97,7 +98,25 @@ public final class FileGate {
             ? "is not registered for the sale"
             : "is not registered with that paddle");
     respellings.bid(sale, row, problems);
+    if (gates && lot != null && client != null && row.getBidder().isEmpty()) {
+      checkHolder(lot, row.getPaddle(), client, problems);
+    }
     return new Named(lot, client);
+  }
+
+  /** A row that an earlier file gave for a paddle's former holder is not the present one's. */
+  private void checkHolder(Lot lot, int paddle, Bidder client, Problems problems) {
+    String goods = new Offerings(workingSet).first(sale, lot).id();
+    Cells cells = weighed(Keys.paddleCells(sale.id, goods, paddle)).cells();
+    long holder = Cells.mark(client.id);
+    cells.assume(WHOLE, holder);
+    if (!cells.all(WHOLE).contains(holder)) {
+      problems.conflict(
+          Code.LOT_CONFLICT,
+          "paddle",
+          "was another client's when a file first gave it for this lot; give the row its"
+              + " bidder's id, or delete it");
+    }
   }
 
   /** A registered bidder with this prefix whose id may be this one respelt, if it is not itself. */

@@ -8,13 +8,9 @@ import gavel.auction.state.SizeLimits;
 import gavel.ports.Release;
 import gavel.protocol.auction.Command;
 import gavel.protocol.auction.ImportStep;
-import gavel.protocol.auction.LotSpec;
-import gavel.protocol.auction.PutLots;
 import gavel.protocol.auction.Reading;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.function.BiConsumer;
 
 /**
@@ -40,28 +36,16 @@ public final class ImportSteps {
   public static List<ByteString> of(Command whole, int partRows) {
     if (whole.hasPutLots()) {
       var blank = whole.getPutLots().toBuilder().clearLots().build();
-      Set<String> shared = new HashSet<>(blank.getFile().getSharedTitlesList());
       return of(
           whole,
           cut(whole.getPutLots().getLotsList(), partRows),
-          (step, lots) -> step.setLots(part(blank, lots, shared)));
+          (step, lots) -> step.setLots(blank.toBuilder().addAllLots(lots)));
     }
     var blank = whole.getPutBidders().toBuilder().clearBidders().build();
     return of(
         whole,
         cut(whole.getPutBidders().getBiddersList(), partRows),
         (step, bidders) -> step.setBidders(blank.toBuilder().addAllBidders(bidders)));
-  }
-
-  private static PutLots.Builder part(PutLots blank, List<LotSpec> lots, Set<String> shared) {
-    var part = blank.toBuilder().addAllLots(lots);
-    if (!shared.isEmpty()) {
-      part.getFileBuilder()
-          .clearSharedTitles()
-          .addAllSharedTitles(
-              lots.stream().map(LotSpec::getTitle).filter(shared::contains).distinct().toList());
-    }
-    return part;
   }
 
   /** A file's steps, with how it was read. The sale keeps that in its answer. */

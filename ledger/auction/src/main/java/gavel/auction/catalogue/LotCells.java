@@ -60,12 +60,13 @@ final class LotCells {
   private final ImportRow.Builder row;
   private final Problems problems;
   private final Cells cells;
+  private final boolean goodsInDoubt;
   private boolean hasOwnEnd;
 
   LotCells(
       WorkingSet workingSet,
       Sale sale,
-      CatalogueFile file,
+      OtherGoods.Ruling ruling,
       List<LotSpec> nearby,
       LotSpec asSent,
       String id,
@@ -73,7 +74,8 @@ final class LotCells {
       Problems problems) {
     this.workingSet = workingSet;
     this.sale = sale;
-    this.file = file;
+    file = ruling.columns();
+    goodsInDoubt = ruling.inDoubt();
     this.nearby = nearby;
     this.asSent = asSent;
     this.row = row;
@@ -180,7 +182,8 @@ final class LotCells {
     doubtOlderBlanks(
         workingSet, sale, lot, cells, present, field -> Cells.mark(spec.getField(field)) != 0);
     // An edit was made to the goods that had this number, and may not suit those that take it.
-    boolean otherGoods = !sale.state.getImport().getSameGoods() && bringsOtherGoods(present, spec);
+    boolean otherGoods =
+        goodsInDoubt || (!sale.state.getImport().getSameGoods() && bringsOtherGoods(present, spec));
     for (FieldDescriptor field : fields(sale)) {
       int number = field.getNumber();
       if (NamedCells.isNamed(number) && workingSet.shard.features().gatesFiles()) {
@@ -371,7 +374,10 @@ final class LotCells {
 
   /** False if the goods keep their title, and the whole file is seen to move them nowhere. */
   private boolean mayHaveLeft(LotSpec present, LotSpec.Builder spec, List<LotSpec> moved) {
-    return !spec.getTitle().equals(present.getTitle()) || !moved.isEmpty() || hasUnseenRows();
+    return goodsInDoubt
+        || !spec.getTitle().equals(present.getTitle())
+        || !moved.isEmpty()
+        || hasUnseenRows();
   }
 
   /** Refuses the file unless it replaces edits, since a kept one would pass to other goods. */

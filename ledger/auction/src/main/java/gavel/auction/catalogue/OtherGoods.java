@@ -18,23 +18,24 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps what a lot's goods have, and a file has no column for, from passing to other goods that the
- * file gives their number. It serves one step of an import.
+ * Keeps what a lot's goods have from passing to other goods that a file gives their number. A row
+ * is known to be of the same goods only if it keeps every word of their {@link Traits}, and no move
+ * is seen. It serves one step of an import. See journal/other-goods.md.
  */
 final class OtherGoods {
   /**
    * What becomes of a row.
    *
    * @param columns the file's, or all, if what it leaves unsaid is to be cleared
+   * @param inDoubt whether it may be of other goods
    * @param objection why the row is refused, or null
    */
-  record Ruling(CatalogueFile columns, @Nullable String objection) {
+  record Ruling(CatalogueFile columns, boolean inDoubt, @Nullable String objection) {
     void object(Problems problems) {
       if (objection != null) {
         problems.conflict(Code.LOT_CONFLICT, "title", objection);
@@ -48,8 +49,8 @@ final class OtherGoods {
   private final CatalogueFile file;
   private final boolean replaces;
 
-  /** The titles that the step's rows take away from their lots. */
-  private @Nullable Set<String> vacated;
+  /** The goods that the step's rows take away from their lots, and their titles if those go too. */
+  private @Nullable Set<Traits> vacated;
 
   private @Nullable Set<String> ordered;
 
@@ -67,43 +68,33 @@ final class OtherGoods {
   }
 
   Ruling judge(@Nullable LotSpec before, LotSpec row) {
-    var taken = new Ruling(file, null);
+    var same = new Ruling(file, false, null);
     if (before == null
         || !workingSet.shard.features().gatesFiles()
-        || sale.state.getImportOrBuilder().getSameGoods()
-        || (row.getTitle().equals(before.getTitle()) && !sharesTitle(before))) {
-      return taken;
+        || sale.state.getImportOrBuilder().getSameGoods()) {
+      return same;
     }
-    Traits goods = Traits.of(file, before);
-    Set<Trait> differing = goods.notIn(traits(row));
+    Set<Trait> changed = changed(before, row);
     Lot lot = workingSet.lot(sale, before.getLot());
+    if (changed.isEmpty() || lot.isClosed()) {
+      return same;
+    }
+    boolean replaced = changed.stream().anyMatch(trait -> trait.isReplaced(before, row));
+    boolean seemsMoved = seemsMoved(before, row, changed);
+    if (!replaced && !seemsMoved) {
+      return same;
+    }
+    if (file.getOnEdits() == OnEdits.KEEP_EDITS
+        && changed.contains(Trait.TITLE)
+        && weigh(Trait.TITLE, before, row) == Verdict.DOUBTFUL) {
+      return refusal(before, "title", "say to replace edits by hand (edits)");
+    }
     // Such a lot takes no other goods at all.
-    if (differing.isEmpty() || lot.isClosed() || lot.hasBids() || lot.hasHeldBids()) {
-      return taken;
+    if (lot.hasBids() || lot.hasHeldBids()) {
+      return new Ruling(file, true, null);
     }
-    boolean moves;
-    if (differing.contains(Trait.TITLE)) {
-      if (!applies(Trait.TITLE, before, row)) {
-        return taken;
-      }
-      moves = isElsewhere(goods.words()) || vacated().contains(row.getTitle());
-      if (!moves && corrects(before, row)) {
-        return taken;
-      }
-    } else {
-      differing.removeIf(trait -> !applies(trait, before, row));
-      boolean replaced = differing.stream().anyMatch(trait -> trait.isReplaced(before, row));
-      boolean mayMove =
-          (differing.contains(Trait.DESCRIPTION) && isElsewhere(goods.words()))
-              || (replaced && isElsewhere(goods));
-      // Goods of one title may have moved to a row of another step.
-      boolean unseen = part.getLotsCount() < sale.state.getImportOrBuilder().getRows();
-      if (!mayMove && !(replaced && unseen)) {
-        return taken;
-      }
-      // A description that only grows may be of the same goods, so nothing is cleared for it.
-      moves = mayMove && replaced;
-    }
+    // Nothing is cleared for a description that only grows, since it may be of the same goods.
+    boolean moves = seemsMoved && (replaced || changed.contains(Trait.TITLE));
     if (lot.state.getHasCalls()) {
       return refusal(before, "telephone calls", "cancel them first");
     }
@@ -112,10 +103,10 @@ final class OtherGoods {
       left.add("place in the running order");
     }
     if (left.isEmpty()) {
-      return taken;
+      return new Ruling(file, true, null);
     }
     if (moves && replaces) {
-      return new Ruling(withAllColumns(before), null);
+      return new Ruling(withAllColumns(before), true, null);
     }
     return refusal(
         before,
@@ -128,33 +119,35 @@ final class OtherGoods {
   private Ruling refusal(LotSpec before, String left, String remedy) {
     return new Ruling(
         file,
+        true,
         "may be of other goods than \"%s\", whose %s would pass to them; say that they are the same goods (same_goods), or %s"
             .formatted(Changes.excerpt(before.getTitle()), left, remedy));
-  }
-
-  private boolean sharesTitle(LotSpec lot) {
-    return file.getSharedTitlesList().contains(lot.getTitle());
   }
 
   private Traits traits(LotSpec row) {
     return traitsOfRows.computeIfAbsent(row, _ -> Traits.of(file, row));
   }
 
-  /** Whether a cell that differs from its lot's may be taken. An old one is passed over. */
-  private boolean applies(Trait trait, LotSpec before, LotSpec row) {
-    Lot lot = workingSet.lot(sale, before.getLot());
-    Verdict verdict =
-        trait.weigh(LotCells.withAllBases(workingSet, sale, lot, before), before, row);
-    return verdict == Verdict.APPLIES
-        || (verdict == Verdict.DOUBTFUL && file.getOnEdits() != OnEdits.KEEP_EDITS);
+  /** The traits in which a row is news. A cell that only repeats an earlier file's is not. */
+  private Set<Trait> changed(LotSpec before, LotSpec row) {
+    Traits goods = Traits.of(file, before);
+    Set<Trait> changed = goods.notIn(traits(row));
+    changed.addAll(traits(row).notIn(goods));
+    changed.removeIf(trait -> weigh(trait, before, row) == Verdict.OUTDATED);
+    return changed;
   }
 
-  /** Whether a new title only adds to the old one, or heads the same description. */
-  private boolean corrects(LotSpec before, LotSpec row) {
-    return (!row.getDescription().isEmpty() && row.getDescription().equals(before.getDescription()))
-        || row.getTitle()
-            .toLowerCase(Locale.ROOT)
-            .contains(before.getTitle().toLowerCase(Locale.ROOT));
+  private Verdict weigh(Trait trait, LotSpec before, LotSpec row) {
+    Lot lot = workingSet.lot(sale, before.getLot());
+    return trait.weigh(LotCells.withAllBases(workingSet, sale, lot, before), before, row);
+  }
+
+  /** Whether the step gives the lot's goods to another row, or this row another lot's. */
+  private boolean seemsMoved(LotSpec before, LotSpec row, Set<Trait> changed) {
+    Traits goods = Traits.of(file, before);
+    boolean retitled = changed.contains(Trait.TITLE);
+    return isElsewhere(retitled || changed.contains(Trait.DESCRIPTION) ? goods.words() : goods)
+        || vacated().contains(retitled ? Traits.titleOf(row) : traits(row));
   }
 
   /** Whether a row gives these goods a number that they lack. */
@@ -172,18 +165,20 @@ final class OtherGoods {
       return true;
     }
     Set<Trait> lacking = goods.notIn(Traits.of(file, there));
-    return !lacking.isEmpty() && lacking.stream().allMatch(trait -> applies(trait, there, row));
+    return !lacking.isEmpty() && changed(there, row).containsAll(lacking);
   }
 
-  private Set<String> vacated() {
+  private Set<Traits> vacated() {
     if (vacated == null) {
       vacated = new HashSet<>();
       for (LotSpec row : part.getLotsList()) {
         LotSpec there = CatalogueEdits.lastGiven(workingSet, sale, row.getLot());
-        if (there != null
-            && !there.getTitle().equals(row.getTitle())
-            && applies(Trait.TITLE, there, row)) {
-          vacated.add(there.getTitle());
+        Set<Trait> changed = there == null ? Set.of() : changed(there, row);
+        if (there != null && !changed.isEmpty()) {
+          vacated.add(Traits.of(file, there));
+        }
+        if (there != null && changed.contains(Trait.TITLE)) {
+          vacated.add(Traits.titleOf(there));
         }
       }
     }

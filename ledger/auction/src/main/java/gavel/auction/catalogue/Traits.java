@@ -1,6 +1,7 @@
 package gavel.auction.catalogue;
 
 import static java.util.stream.Collectors.toCollection;
+import static java.util.stream.Collectors.toSet;
 
 import gavel.auction.catalogue.Cells.Verdict;
 import gavel.protocol.NamedValue;
@@ -9,14 +10,19 @@ import gavel.protocol.auction.LotSpec;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
 
 /**
  * What tells goods apart, as far as a file has columns for it: the title, the description, and each
  * attribute or item of metadata that has a value.
  */
 record Traits(Map<Trait, String> values) {
+  private static final Pattern WORD = Pattern.compile("[^\\s\\p{Punct}\\x00]+");
+
   /**
    * One cell of an entry.
    *
@@ -34,9 +40,9 @@ record Traits(Map<Trait, String> values) {
       };
     }
 
-    /** Adding to a description replaces nothing. */
+    /** Whether the row drops a word, whatever its case and the punctuation around it. */
     boolean isReplaced(LotSpec before, LotSpec row) {
-      return equals(DESCRIPTION) ? !of(row).contains(of(before)) : !of(row).equals(of(before));
+      return !wordsOf(of(row)).containsAll(wordsOf(of(before)));
     }
 
     Verdict weigh(Cells cells, LotSpec before, LotSpec row) {
@@ -61,6 +67,17 @@ record Traits(Map<Trait, String> values) {
     add(values, spec, LotSpec.ATTRIBUTES_FIELD_NUMBER, file.getAttributeNamesList());
     add(values, spec, LotSpec.METADATA_FIELD_NUMBER, file.getMetadataNamesList());
     return new Traits(values);
+  }
+
+  static Traits titleOf(LotSpec spec) {
+    return new Traits(Map.of(Trait.TITLE, spec.getTitle()));
+  }
+
+  private static Set<String> wordsOf(String text) {
+    return WORD.matcher(text.toLowerCase(Locale.ROOT))
+        .results()
+        .map(MatchResult::group)
+        .collect(toSet());
   }
 
   private static void add(

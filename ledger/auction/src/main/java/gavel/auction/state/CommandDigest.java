@@ -26,9 +26,6 @@ public final class CommandDigest {
     if (command.getPutLots().getFile().getOverlooksQuantities()) {
       request.getPutLotsBuilder().getFileBuilder().clearOverlooksQuantities();
     }
-    if (command.getPutLots().getFile().getSharedTitlesCount() > 0) {
-      request.getPutLotsBuilder().getFileBuilder().clearSharedTitles();
-    }
     if (command.hasClientBids()) {
       request
           .getClientBidsBuilder()

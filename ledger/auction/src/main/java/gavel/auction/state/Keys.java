@@ -295,6 +295,11 @@ public final class Keys {
     return new Keys('F').text(sale).text("call").text(lot).text(bidder);
   }
 
+  /** The FileCells of the rows that name this lot and only a paddle. */
+  public static Keys paddleCells(String sale, String lot, int paddle) {
+    return new Keys('F').text(sale).text("paddle").text(lot).number(paddle);
+  }
+
   /** The FileCells of the running order. */
   public static Keys orderCells(String sale) {
     return new Keys('F').text(sale).text("order");
