@@ -11,7 +11,7 @@ This was thought to need a long strike. But the queue also waited for every end 
 
 These were weighed on paper, and only the last was built.
 
-The queue keeps the time at which each client was freed. If the rival's bid was decided as of its lot's last moment, that is the time. The waiting bid is then decided as a bid that a gateway read then would be, and its three reasons to wait become the rules that bids already had:
+The queue keeps the time at which each client was freed. That is when the request that freed them was read, but never before the sale's final time, or when their lot ended under its reserve. The first version used the entry's stamp, and [a stall](bugs/stall-lapsed-a-waiting-bid.md) undid it. The waiting bid is then decided as a bid that a gateway read then would be, and its three reasons to wait become the rules that bids already had:
 
 - It waits only for an end of its own lot or closing group that came before its date and may yet move.
 - It passes an import, by having its lot's row installed ahead of its turn.
@@ -19,4 +19,7 @@ The queue keeps the time at which each client was freed. If the rival's bid was 
 
 A long chain of clients takes several entries, so no lot that ends after the earliest date closes until the queue is done. Whoever is outbid along the chain inherits the date.
 
-**What remains.** If a later bid has been refused as `closed` during such a chain, the end stands and the waiting bid lapses, since nobody may be told of an end that then moves. A client who is freed twice during one strike keeps the earlier date.
+A [late bid waits](bugs/late-bid-cut-a-chain-short.md) for the queue too. It could not wait as at an open end, since the owner releases those when the final time moves, and the bid itself may hold that back. So it waits as for a strike.
+
+**What remains.** Nothing is queued for a lot that ends under its reserve until its close is logged. If that is late, and a later end is told first, by a refusal or by the close of a lot that was extended, the waiting bid lapses.
+To hold every late bid behind every overdue close would slow the refusals of each storm, so that was not built. A client who is freed twice during one strike keeps the earlier date.

@@ -178,7 +178,10 @@ final class Commands {
     if (sale.isInstalling() && workingSet.shard.features().cutsMaximums()) {
       installer.prepareOthers(sale, bid.lot);
     }
-    return onlineBids.bid(sale, bid);
+    long before = sale.freeAsOfRequest(bid.readAt);
+    Outcome outcome = onlineBids.bid(sale, bid);
+    sale.freeAsOf(before);
+    return outcome;
   }
 
   @Nullable Outcome answered(BidRequest bid) {
@@ -292,7 +295,9 @@ final class Commands {
     }
     // An import takes effect only once it is whole, and lots close meanwhile.
     long asked = command.hasImportStep() ? workingSet.shard.now() - sale.importWaitedMs() : readAt;
+    long before = sale.freeAsOfRequest(readAt);
     Answer answer = workingSet.shard.askedAt(asked, () -> run(sale, command, description, readAt));
+    sale.freeAsOf(before);
     if (sale.state.getDeleted()) {
       return answer;
     }
@@ -349,6 +354,11 @@ final class Commands {
         || sale.isBeingEnded()
         || description.awaitsImport().test(sale)) {
       return Wait.IMPORT;
+    }
+    if (description.awaits() == Description.Awaits.BIDS
+        && description.lots().stream()
+            .anyMatch(lot -> Strikes.awaitsFreedClients(workingSet, sale, lot))) {
+      return Wait.STRIKE;
     }
     return openEnds.holdUp(sale, command, description, readAt) ? Wait.OPEN_END : null;
   }

@@ -10,6 +10,7 @@ import gavel.ports.MemoryStore;
 import gavel.ports.Store;
 import gavel.protocol.auction.Command;
 import gavel.protocol.auction.Result;
+import gavel.protocol.disk.Batch;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -40,12 +41,20 @@ public final class Replicas {
   }
 
   public List<ByteString> apply(List<ByteString> entry) {
+    return apply(entry, 0);
+  }
+
+  /** The same for commands that were read this long ago, and have held the final time back. */
+  public List<ByteString> apply(List<ByteString> commands, int waitedMs) {
+    var batch = Batch.newBuilder().setStamp(room.now).setWatermarkLagMs(waitedMs);
+    commands.forEach(command -> batch.addCommands(command).addWaitedMs(waitedMs));
+    Batch entry = batch.build();
     if (random.nextInt(10) == 0) {
       cold = rebuild();
     }
-    List<ByteString> results = room.machine.apply(1, room.now, entry);
-    assertThat(cold.apply(1, room.now, entry)).isEqualTo(results);
-    assertThat(late.apply(1, room.now, entry)).isEqualTo(results);
+    List<ByteString> results = room.machine.apply(1, entry);
+    assertThat(cold.apply(1, entry)).isEqualTo(results);
+    assertThat(late.apply(1, entry)).isEqualTo(results);
     assertThat(cold.nextDeadline()).isEqualTo(room.machine.nextDeadline());
     return results;
   }

@@ -285,6 +285,8 @@ public final class Corrections {
     if (!sale.isTimed() && hasTheBlock(sale, lot)) {
       record.setStatus(LotStatus.OPEN);
       sale.setCurrentLot(spec.getLot());
+    } else if (isStillShown(sale, lot)) {
+      sale.setCurrentLot(spec.getLot());
     }
     new MovedGoods(workingSet, sale).carry(lot, spec.getLot(), record);
     Calls.carry(workingSet.records, sale, lot, spec.getLot(), record);
@@ -302,6 +304,14 @@ public final class Corrections {
     Lot next = catalogue.create(sale, spec, command, record);
     new Offerings(workingSet).shorten(sale, lot);
     return next;
+  }
+
+  /** Screens stay on a lot that was put back, until the next is opened. */
+  private boolean isStillShown(Sale sale, Lot lot) {
+    return !sale.isTimed()
+        && sale.state.getStarted()
+        && lot.id().equals(sale.state.getCurrentLot())
+        && workingSet.shard.features().keepsStandings();
   }
 
   private static boolean hasTheBlock(Sale sale, Lot lot) {

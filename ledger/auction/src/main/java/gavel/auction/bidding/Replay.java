@@ -246,9 +246,11 @@ final class Replay {
                     && bid.getLoweredWithRaise());
   }
 
-  /** Whether a lead that rested goes on resting. A lot that closed unopened is offered anew. */
+  /** Whether the old lot was waiting to open too. One that closed unopened is offered anew. */
   private boolean rests(Lot lot) {
-    return old.state.getLeadRests() && old.is(LotStatus.VOID) && lot.isSealed(sale);
+    return old.is(LotStatus.VOID)
+        && lot.isSealed(sale)
+        && workingSet.shard.features().keepsStandings();
   }
 
   /** The wrong bidder's limit may have kept either side of a tie from its extra increment. */

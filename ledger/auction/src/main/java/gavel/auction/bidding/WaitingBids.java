@@ -121,14 +121,10 @@ public final class WaitingBids {
 
   /** Whoever loses a lead to these bids is freed as of their date, however late they are placed. */
   private Turn takeTurn(Sale sale, String client) {
-    var state = sale.state;
-    long date = state.getFreedAtOrDefault(client, workingSet.shard.now());
-    int queued = state.getFreedClientsCount();
+    long date = sale.state.getFreedAtOrDefault(client, workingSet.shard.now());
+    long before = sale.freeAsOf(date);
     Turn turn = placeAll(sale, client, date);
-    for (int i = queued; datesBids() && i < state.getFreedClientsCount(); i++) {
-      String outbid = state.getFreedClients(i);
-      state.putFreedAt(outbid, Math.min(date, state.getFreedAtOrThrow(outbid)));
-    }
+    sale.freeAsOf(before);
     return turn;
   }
 

@@ -129,8 +129,11 @@ public final class ClosingGroups {
   }
 
   private boolean runs(Sale sale, Lot lot, long readAt) {
+    long end = lot.state.getEndsAt();
+    boolean awaitsFreedClients =
+        end > Math.max(sale.firstFreedAt(), sale.state.getEndsToldThrough());
     return !lot.isOver(sale, workingSet.shard.now())
-        || (readAt < lot.state.getEndsAt() && lot.isEnding(sale, workingSet.shard));
+        || (readAt < end && (awaitsFreedClients || lot.isEnding(sale, workingSet.shard)));
   }
 
   private static boolean isMember(@Nullable Lot lot, String group) {

@@ -13,6 +13,10 @@ public final class FirstLot {
 
   public static void added(WorkingSet workingSet, Sale sale, Lot lot) {
     String current = sale.state.getCurrentLot();
+    if (wasEndedUnstarted(workingSet, sale)) {
+      sale.state.clearFirstIsOrdered();
+      current = "";
+    }
     // Of new lots, only a re-offer can have a place in the running order.
     if (lot.state.getReofferOf().isEmpty()
         ? sale.state.getFirstIsOrdered()
@@ -27,6 +31,15 @@ public final class FirstLot {
     } else {
       passWithdrawn(workingSet, sale);
     }
+  }
+
+  /** Whether its first lot has closed unopened, and no other was left to take its place. */
+  private static boolean wasEndedUnstarted(WorkingSet workingSet, Sale sale) {
+    if (sale.state.getStarted() || !workingSet.shard.features().keepsStandings()) {
+      return false;
+    }
+    Lot current = workingSet.findLot(sale, sale.state.getCurrentLot());
+    return current != null && current.is(LotStatus.PASSED);
   }
 
   /** Moves on from a lot that has been deleted. */

@@ -50,6 +50,9 @@ public final class Sale extends Cached {
   private SaleRecord record;
   private Increments increments;
 
+  /** When whatever is being applied took place, if that was before its entry. */
+  private long causedAt = Long.MAX_VALUE;
+
   Sale(
       String id,
       SaleRecord record,
@@ -73,15 +76,30 @@ public final class Sale extends Cached {
     index = cache.newShelf();
   }
 
-  /** Queues a client whose waiting either/or bids count from now. */
+  /**
+   * Dates the clients who are freed from here on. Returns the date before, which the caller must
+   * put back.
+   */
+  public long freeAsOf(long time) {
+    long before = causedAt;
+    causedAt = time;
+    return before;
+  }
+
+  /** The same for a request, which reaches back over no end that is final. */
+  public long freeAsOfRequest(long readAt) {
+    return freeAsOf(Math.max(readAt, shard.heard(this)));
+  }
+
+  /** Queues a client whose waiting either/or bids now count. */
   void noteFreed(String client) {
     if (state.getFreedClientsCount() == 0
         || !state.getFreedClientsList().getLast().equals(client)) {
       state.addFreedClients(client);
     }
     if (shard.features().keepsStandings()) {
-      state.putFreedAt(
-          client, Math.min(shard.now(), state.getFreedAtOrDefault(client, Long.MAX_VALUE)));
+      long date = Math.min(shard.now(), causedAt);
+      state.putFreedAt(client, Math.min(date, state.getFreedAtOrDefault(client, date)));
     }
   }
 

@@ -25,6 +25,9 @@ public final class Strikes {
     if (sale.importWaitedMs() > 0 && awaitsAList(workingSet, sale, bid)) {
       return true;
     }
+    if (awaitsFreedClients(workingSet, sale, bid.lot)) {
+      return true;
+    }
     if (!sale.isStriking()) {
       return workingSet.shard.now() - RELOG_MS < sale.state.getStrikeHeldThrough()
           && isPastAHeldEnd(workingSet, sale, bid, sale.state.getStrikeHeldThrough());
@@ -33,6 +36,15 @@ public final class Strikes {
         || turnsOnALimit(workingSet, sale, bid)
         || (sale.state.getStrikeHoldsCloses()
             && isPastAHeldEnd(workingSet, sale, bid, Long.MAX_VALUE));
+  }
+
+  /** Whether a lot's end is final but for the waiting bids that are still to be placed. */
+  public static boolean awaitsFreedClients(WorkingSet workingSet, Sale sale, String id) {
+    Lot lot = sale.state.getFreedAtCount() == 0 ? null : workingSet.findLot(sale, id);
+    return lot != null
+        && !lot.isClosed()
+        && sale.firstFreedAt() < lot.state.getEndsAt()
+        && lot.state.getEndsAt() <= workingSet.shard.heard(sale);
   }
 
   /**

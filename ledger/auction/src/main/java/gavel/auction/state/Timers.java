@@ -174,10 +174,8 @@ public final class Timers {
           return handled.size() < max;
         });
     for (Lot lot : fired) {
-      if (lot.state.getEndsAt() <= cutoff) {
-        close.accept(sale, lot);
-      } else {
-        refile(sale, lot);
+      if (!fire(sale, lot, cutoff, close)) {
+        return handled.size();
       }
     }
     if (handled.size() < max) {
@@ -197,11 +195,8 @@ public final class Timers {
         return;
       }
       bytes += installation.prepareForClose(sale, id);
-      Lot lot = workingSet.lot(sale, id);
-      if (lot.state.getEndsAt() > cutoff) {
-        refile(sale, lot);
-      } else {
-        close.accept(sale, lot);
+      if (!fire(sale, workingSet.lot(sale, id), cutoff, close)) {
+        return;
       }
     }
   }
@@ -210,14 +205,29 @@ public final class Timers {
   private void sweepDuringStrike(Sale sale, long cutoff, int max, BiConsumer<Sale, Lot> close) {
     for (String id : firedBy(sale, cutoff, max)) {
       Lot lot = workingSet.lot(sale, id);
-      if (!Strikes.mayClose(workingSet, sale, lot)) {
+      if (!Strikes.mayClose(workingSet, sale, lot) || !fire(sale, lot, cutoff, close)) {
         return;
-      } else if (lot.state.getEndsAt() > cutoff) {
-        refile(sale, lot);
-      } else {
-        close.accept(sale, lot);
       }
     }
+  }
+
+  /**
+   * Closes a lot, or moves its timer to its end. Returns false if the batch must stop, since an
+   * earlier lot has been passed and its leader's waiting bid may be in time for this one.
+   */
+  private boolean fire(Sale sale, Lot lot, long cutoff, BiConsumer<Sale, Lot> close) {
+    long end = lot.state.getEndsAt();
+    if (end > cutoff) {
+      refile(sale, lot);
+      return true;
+    }
+    if (end > sale.firstFreedAt()) {
+      return false;
+    }
+    long before = sale.freeAsOf(lot.wouldSell() ? Long.MAX_VALUE : end);
+    close.accept(sale, lot);
+    sale.freeAsOf(before);
+    return true;
   }
 
   private List<String> firedBy(Sale sale, long cutoff, int max) {

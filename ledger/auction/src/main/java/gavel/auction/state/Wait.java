@@ -9,7 +9,7 @@ public enum Wait implements Answer, Results.Deferral {
   /** An end has passed but may yet move. The owner logs the command again once it knows. */
   OPEN_END(Code.OUTCOME_UNKNOWN.result("the lot's end may yet move; retry with the same key")),
 
-  /** The owner logs the command again once the sale's strike has ended. */
+  /** The owner logs the command again once the sale's strike, if it has one, has ended. */
   STRIKE(
       Code.OUTCOME_UNKNOWN.result("a lot's bids are being carried over; retry with the same key")),
 

@@ -8,11 +8,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import gavel.auction.OwnerCommands;
 import gavel.auction.Saleroom;
+import gavel.protocol.auction.EndSale;
 import gavel.protocol.auction.LotSpec;
 import gavel.protocol.auction.Reoffer;
 import gavel.protocol.auction.Rostrum;
 import gavel.protocol.auction.SaleTerms;
 import gavel.protocol.auction.Withdraw;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -52,6 +54,27 @@ class FirstLotTest {
     catalogue("1");
     assertThat(currentAfter(withdraw("1"))).isEqualTo("1");
     assertThat(currentAfter(add("2"))).isEqualTo("2");
+  }
+
+  @Test
+  void aNewLotFollowsWhenTheSaleWasEndedBeforeItBegan() {
+    catalogue("1", "2");
+    accepted(room.send(room.staff().setEndSale(EndSale.getDefaultInstance())));
+    assertThat(currentAfter(add("4"), add("3"), add("5"))).isEqualTo("3");
+  }
+
+  @Test
+  void screensLeaveALotThatIsVoidedAfterItWasPutBack() {
+    catalogue("1", "2");
+    for (var act :
+        List.of(
+            Rostrum.newBuilder().setAction(Rostrum.Action.OPEN),
+            Rostrum.newBuilder().setPutBack(true))) {
+      act.setLot("2").setVersion(room.view("2").getVersion());
+      accepted(room.send(room.staff().setRostrum(act)));
+    }
+    accepted(room.send(room.staff().setReoffer(Reoffer.newBuilder().setLot("2"))));
+    assertThat(currentAfter()).isEqualTo("2-R");
   }
 
   @Test

@@ -186,6 +186,28 @@ class StandingsTest {
     }
   }
 
+  @Test
+  void aRestingMaximumIsCarriedThoughAHandWithNoPaddleLeads() {
+    room.open(
+        live().setSealedBook(true),
+        Saleroom.lot("1").clearEndsAt().setReserve(pounds(900)),
+        Saleroom.lot("2").clearEndsAt());
+    accepted(room.put(bidder("ada")));
+    List.of("1", "2").forEach(lot -> enter(maximum("ada", lot, 300).setEitherOr("chairs")));
+    act("1", Action.OPEN);
+    var hand = Rostrum.newBuilder().setLot("1").setAction(Action.BID).setAmount(pounds(400));
+    accepted(room.send(room.staff().setRostrum(hand.setVersion(room.view("1").getVersion()))));
+    act("1", Action.PASS);
+    act("2", Action.OPEN, Action.UNSPECIFIED);
+    accepted(reoffer(carry("1")));
+    act("2", Action.OPEN);
+    accepted(reoffer(carry("1-R").addStrike(bids("1-R").getLast())));
+    accepted(room.max("ben", "2", 400));
+    act("2", Action.HAMMER);
+    act("1-R-R", Action.OPEN);
+    assertLeads("1-R-R", "ada", 100);
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void aCancelledBidLeavesItsGroupOnlyIfStaffCancelIt(boolean byStaff) {

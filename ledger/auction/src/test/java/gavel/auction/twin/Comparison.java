@@ -10,7 +10,6 @@ import gavel.protocol.auction.BookLine;
 import gavel.protocol.auction.Call;
 import gavel.protocol.auction.Event;
 import gavel.protocol.auction.LotEntry;
-import gavel.protocol.auction.LotStatus;
 import gavel.protocol.auction.LotView;
 import gavel.protocol.auction.MyBid;
 import gavel.protocol.auction.Query;
@@ -184,23 +183,13 @@ record Comparison(Saleroom room, Twin sale) {
       assertThat(view.getCurrentLot()).isEqualTo(sale.rostrum.current.id);
     } else if (!toCome.isEmpty()) {
       assertThat(view.getCurrentLot()).isEqualTo(toCome.getFirst());
-    } else if (!sale.unclosed().isEmpty() && !wasEnded()) {
+    } else if (!sale.unclosed().isEmpty()) {
       TwinLot first =
           sale.unclosed().stream()
               .min(Comparator.comparingInt(lot -> Integer.parseInt(lot.goods)))
               .orElseThrow();
       assertThat(view.getCurrentLot()).as("the first lot of %s", sale.id).isEqualTo(first.id);
     }
-  }
-
-  /** A sale that is ended before it has started goes on showing the lot that was its first. */
-  private boolean wasEnded() {
-    return sale.lots.values().stream()
-        .anyMatch(
-            lot ->
-                lot.isClosed()
-                    && lot.status != LotStatus.WITHDRAWN
-                    && lot.status != LotStatus.VOID);
   }
 
   private void bidder(String id) {

@@ -14,6 +14,7 @@ import gavel.protocol.auction.Command;
 import gavel.protocol.auction.LotStatus;
 import gavel.protocol.auction.Result;
 import gavel.protocol.auction.Settlement;
+import gavel.protocol.auction.Withdraw;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -26,6 +27,8 @@ import java.util.function.Supplier;
 final class Evening {
   /** The oldest format whose bids know nothing of charges by source. */
   private static final int BEFORE_SOURCES = 5;
+
+  private static final int STALL_MS = 600;
 
   private record Answered(ByteString command, ByteString result) {}
 
@@ -75,6 +78,7 @@ final class Evening {
         default -> commands();
       }
     }
+    sales.forEach(draws -> withdrawInAStall(draws.sale));
     sales.forEach(draws -> new Comparison(room, draws.sale).all());
     replicas.assertSameBytes();
   }
@@ -99,6 +103,31 @@ final class Evening {
     if (checksEveryStep) {
       answered.stream().skip(before).toList().forEach(this::retry);
       sales.forEach(draws -> new Comparison(room, draws.sale).unsettled());
+    }
+  }
+
+  /** Frees a client just before the end of a lot on which they wait, but logs that just after. */
+  private void withdrawInAStall(Twin sale) {
+    for (TwinLot awaited : sale.unclosed()) {
+      for (TwinLot led : sale.unclosed()) {
+        if (sale.isTimed()
+            && sale.clock.pausedAt == 0
+            && awaited.held.containsKey(led.leader)
+            && room.now < awaited.end
+            && awaited.end + STALL_MS < led.end) {
+          long readAt = awaited.end - 1;
+          while (room.now < readAt) {
+            advance(Math.min(1_000, readAt - room.now), false);
+            flush();
+          }
+          advance(STALL_MS, false);
+          sale.book.asOf(readAt, () -> sale.corrections.withdraw(led));
+          expect(sale, room.staff().setWithdraw(Withdraw.newBuilder().setLot(led.id)), true);
+          flush(STALL_MS);
+          flush();
+          return;
+        }
+      }
     }
   }
 
@@ -166,7 +195,11 @@ final class Evening {
 
   /** Applies the entry. Call before reading the machine. */
   void flush() {
-    List<ByteString> results = replicas.apply(entry);
+    flush(0);
+  }
+
+  private void flush(int waitedMs) {
+    List<ByteString> results = replicas.apply(entry, waitedMs);
     for (int i = 0; i < entry.size(); i++) {
       checks.get(i).accept(parse(results.get(i)));
       answered.add(new Answered(entry.get(i), results.get(i)));
@@ -216,6 +249,7 @@ final class Evening {
       TwinLot lot = sale.lot(settlement.getLot());
       if (!lot.isClosed()) {
         assertThat(sale.clock.isDue(lot, cutoff)).isTrue();
+        assertThat(sale.book.holdsTheClose(lot)).as("a bid waits for %s", lot.id).isFalse();
         sale.accounts.close(lot);
         story.add(() -> "closed " + sale.id + " " + lot.id);
       }

@@ -20,7 +20,10 @@ final class TwinAccounts {
   }
 
   void close(TwinLot lot) {
-    close(lot, wouldSell(lot) ? LotStatus.SOLD : LotStatus.PASSED);
+    sale.book.noteTold(lot);
+    sale.book.asOf(
+        sale.isTimed() && lot.price < lot.reserve ? lot.end : sale.now,
+        () -> close(lot, wouldSell(lot) ? LotStatus.SOLD : LotStatus.PASSED));
   }
 
   void close(TwinLot lot, LotStatus outcome) {

@@ -24,6 +24,9 @@ final class TwinBidding {
             !held && sale.hasEnough(lot, bid.bidder) ? "either_or" : "",
             lacksConditions(bid) ? "conditions_not_accepted" : "",
             bid.override ? checkOverride(lot, bid) : checkAmount(lot, bid));
+    if (refusal.equals("closed") && !lot.isClosed()) {
+      sale.book.noteTold(lot);
+    }
     if (!refusal.isEmpty()) {
       return refusal;
     }

@@ -5,8 +5,10 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 
 /** A twin's held bids: the sealed book, and either/or bids that wait. */
 final class TwinBook {
@@ -14,6 +16,14 @@ final class TwinBook {
 
   /** The clients who may have gained room, in that order. */
   private final Deque<String> freed = new ArrayDeque<>();
+
+  private final Map<String, Long> freedAt = new HashMap<>();
+
+  /** When what is being done took place, if that was before now. */
+  private long causedAt = Long.MAX_VALUE;
+
+  /** The latest end that a close or a refused bid has shown to be over. */
+  private long toldThrough;
 
   TwinBook(Twin sale) {
     this.sale = sale;
@@ -104,23 +114,56 @@ final class TwinBook {
   void noteFreed(String client) {
     if (sale.isTimed() && !sale.person(client).groups.isEmpty()) {
       freed.add(client);
+      freedAt.merge(client, Math.min(sale.now, causedAt), Math::min);
     }
+  }
+
+  /** Whoever loses a lead by this is free from that time. */
+  void asOf(long time, Runnable cause) {
+    causedAt = time;
+    cause.run();
+    causedAt = Long.MAX_VALUE;
+  }
+
+  /** Whether what is being done comes too late for a lot. */
+  boolean isPast(TwinLot lot) {
+    return lot.isClosed() || (sale.clock.isOver(lot) && lot.end <= Math.max(causedAt, toldThrough));
+  }
+
+  void noteTold(TwinLot lot) {
+    toldThrough = Math.max(toldThrough, lot.end);
+  }
+
+  /** Whether a bid that waits for this lot's end would still be in time. */
+  boolean holdsTheClose(TwinLot lot) {
+    return sale.clock.pausedAt == 0
+        && lot.held.keySet().stream().anyMatch(it -> freedAt.getOrDefault(it, lot.end) < lot.end);
   }
 
   /** Places the waiting bids of clients who have room for them. */
   void placeWaiting() {
     while (sale.clock.pausedAt == 0 && !freed.isEmpty()) {
       String client = freed.remove();
-      sale.person(client).groups.values().stream()
-          .flatMap(List::stream)
-          .forEach(goods -> placeWaiting(sale.lastOffering(goods), client));
+      asOf(
+          freedAt.get(client),
+          () ->
+              sale.person(client).groups.values().stream()
+                  .flatMap(List::stream)
+                  .forEach(goods -> placeWaiting(sale.lastOffering(goods), client)));
     }
+    freedAt.keySet().retainAll(freed);
   }
 
   private void placeWaiting(TwinLot lot, String client) {
-    if (!lot.held.containsKey(client) || sale.clock.isOver(lot) || sale.hasEnough(lot, client)) {
-      return;
+    if (lot.held.containsKey(client) && !isPast(lot) && !sale.hasEnough(lot, client)) {
+      long now = sale.now;
+      sale.now = Math.min(now, lot.end - 1);
+      placeInTime(lot, client);
+      sale.now = now;
     }
+  }
+
+  private void placeInTime(TwinLot lot, String client) {
     TwinBid bid = lot.held.remove(client);
     if (!lot.isLedBy(client)) {
       if (bid.amount < sale.ask(lot) && !sale.bidding.steps(lot, bid)) {

@@ -43,7 +43,7 @@ final class TwinClock {
   void extendGroup(TwinLot lot) {
     for (TwinLot other : sale.lots.values()) {
       boolean linked = !lot.group.isEmpty() && other.group.equals(lot.group);
-      if (linked && !isOver(other) && other.end < lot.end) {
+      if (linked && !sale.book.isPast(other) && other.end < lot.end) {
         other.end = lot.end;
         other.version++;
       }

@@ -104,7 +104,7 @@ final class TwinCorrections {
     if (parted || !mayReoffer(old)) {
       return false;
     }
-    boolean rests = sale.isSealed(old) && !old.leader.isEmpty();
+    boolean rests = sale.isSealed(old);
     TwinLot lot = reoffer(old, true);
     boolean pastASlip = false;
     boolean lastDropped = false;

@@ -103,8 +103,8 @@ final class TwinRostrum {
 
   /** A re-offer takes the block if the old lot had it, or was the last to. */
   void follow(TwinLot old, TwinLot lot) {
-    if (old.equals(current) && old.status != LotStatus.UPCOMING) {
-      lot.status = LotStatus.OPEN;
+    if (old.equals(current)) {
+      lot.status = old.status == LotStatus.UPCOMING ? LotStatus.UPCOMING : LotStatus.OPEN;
       current = lot;
     }
   }
