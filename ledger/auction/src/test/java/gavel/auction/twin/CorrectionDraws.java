@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import gavel.protocol.PlatformIds;
 import gavel.protocol.auction.Adjust;
 import gavel.protocol.auction.BidSource;
+import gavel.protocol.auction.BidderSpec;
 import gavel.protocol.auction.Command;
 import gavel.protocol.auction.EndSale;
 import gavel.protocol.auction.Event;
@@ -122,6 +123,26 @@ final class CorrectionDraws {
           sale.accounts.cancel(lot));
       strike(lot);
     }
+  }
+
+  /**
+   * Carries the bids under a hand with no paddle twice, and leaves their bidders no room between.
+   */
+  void carryUnderAHand() {
+    for (TwinLot lot : List.copyOf(sale.lots.values())) {
+      if (lot.leader.isEmpty() && lot.price > 0 && !lot.hadAsk) {
+        strike(lot);
+        for (String id : Draws.BIDDERS) {
+          if (lot.latestOf(id) != null) {
+            sale.person(id).limit = 1L;
+            var spec = BidderSpec.newBuilder().setBidder(id).setLimit(1);
+            expect(draws.staff().setPutBidder(spec), true);
+          }
+        }
+        strike(sale.lastOffering(lot.goods));
+      }
+    }
+    evening.flush();
   }
 
   private void reprice(TwinLot lot, String buyer) {

@@ -17,6 +17,7 @@ final class Draws {
   final Twin sale;
   private final OfficeDraws office;
   private final BidDraws bids;
+  private final CorrectionDraws corrections;
 
   private final boolean beginsOld;
 
@@ -32,7 +33,7 @@ final class Draws {
     sale.now = evening.room.now;
     office = new OfficeDraws(this, increment);
     bids = new BidDraws(this);
-    var corrections = new CorrectionDraws(this, bids);
+    corrections = new CorrectionDraws(this, bids);
     add(30, bids::online, bids::forClient);
     add(sale.isTimed() ? 2 : 45, bids::rostrum);
     add(8, office::resume, office::decide, corrections::adjust, corrections::nameBuyer);
@@ -73,6 +74,13 @@ final class Draws {
   void itemise() {
     office.saveTerms();
     office.admitPlatformsPaddle();
+  }
+
+  /** A run of commands that chance would seldom draw. */
+  void finish() {
+    if (sale.kind == Twin.Kind.SEALED_BOOK) {
+      corrections.carryUnderAHand();
+    }
   }
 
   void next() {

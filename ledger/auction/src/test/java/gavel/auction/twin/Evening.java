@@ -78,6 +78,7 @@ final class Evening {
         default -> commands();
       }
     }
+    sales.forEach(Draws::finish);
     sales.forEach(draws -> withdrawInAStall(draws.sale));
     sales.forEach(draws -> new Comparison(room, draws.sale).all());
     replicas.assertSameBytes();
