@@ -1,7 +1,6 @@
 package gavel.load.worker;
 
 import gavel.client.Answer;
-import gavel.load.wire.HttpSocket;
 import gavel.load.wire.Network;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -9,7 +8,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A page's HTTP connections, which all its bids and their copies share. As in a browser, a request
@@ -117,16 +115,11 @@ final class BrowserLine implements Line {
       listener.ended(sending, through, true, status, code, body);
     }
 
-    private final class Slot implements HttpSocket.Listener {
-      final HttpSocket socket =
-          HttpSocket.open(network.reactor(), network.gateways().get(through), this);
+    private final class Slot extends HttpSlot {
       boolean isReady;
-      @Nullable Sending sending;
 
-      void write(Sending next) {
-        sending = next;
-        socket.send(sender.request(next, through));
-        socket.whenWritten(next::written);
+      Slot() {
+        super(network, sender, Pool.this.through);
       }
 
       @Override
@@ -137,21 +130,23 @@ final class BrowserLine implements Line {
 
       @Override
       public void answered(int status, String body, boolean last) {
-        if (last) {
-          slots.remove(this);
-        }
-        Sending asked = sending;
-        sending = null;
-        HttpLine.Reply reply = HttpLine.Reply.of(network, asked != null, status, body);
-        if (asked != null) {
-          end(asked, reply.status(), reply.code(), reply.body());
-        }
+        super.answered(status, body, last);
         deal();
       }
 
       @Override
-      public void lost() {
+      void leave() {
         slots.remove(this);
+      }
+
+      @Override
+      void ended(Sending asked, int status, String code, String body) {
+        end(asked, status, code, body);
+      }
+
+      @Override
+      public void lost() {
+        leave();
         Sending failed = isReady ? sending : queued.poll();
         sending = null;
         if (failed != null) {
