@@ -61,9 +61,9 @@ final class Doors {
     faultAt = Math.max(faultAt, at);
   }
 
-  /** Whether a jam holds lots open for a fault that the next owner would not know of. */
+  /** Whether the next owner would not know of a fault, whose crowd may jam a door only then. */
   boolean hasUnloggedFault() {
-    return crowdAt >= faultAt && faultAt > loggedFaultAt + Deadlines.GAP;
+    return faultAt > loggedFaultAt + Deadlines.GAP;
   }
 
   /** Lets the next owner keep lots open for the rest of this fault's time, and no longer. */

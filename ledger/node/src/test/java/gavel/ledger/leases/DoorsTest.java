@@ -58,6 +58,14 @@ class DoorsTest {
   }
 
   @Test
+  void soItDoesIfTheJamBeginsOnlyUnderIt() {
+    play("start b c;run 3;a,b,c is ASIDE;run 6;a,b,c is WAY_IN;run 1");
+    play("logged-outage 7;hand-over;c jams;run 5");
+    assertThat(said.getLast()).contains("since 4.00");
+    assertThat(lastGapAt()).isGreaterThan(13);
+  }
+
+  @Test
   void theNextOwnerHasOnlyTheRestOfTheFaultsTime() {
     play("start b c d;run 9;logged-outage 6;b freezes;c jams;run 100;hand-over;run 100");
     assertThat(lastGapAt()).isBetween(130.0, 137.0);
