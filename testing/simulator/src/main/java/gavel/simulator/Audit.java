@@ -21,6 +21,8 @@ final class Audit {
   /** The most that a bidder may win in one sale. */
   long limit = Staff.LIMIT;
 
+  final LinkedLots links = new LinkedLots();
+
   private final World world;
   private final Clients clients;
   private final Evidence evidence;
@@ -30,7 +32,6 @@ final class Audit {
   private final Map<String, Long> madeAt = new HashMap<>();
   private final Map<String, List<Purchase>> purchases = new HashMap<>();
   private final Map<Lot, List<Event>> histories = new HashMap<>();
-  private final LinkedLots links = new LinkedLots();
   private int audited;
 
   Audit(
@@ -93,7 +94,6 @@ final class Audit {
           checkClose(lot, view, events);
           checkSettlement(lot, view, settlement, events);
           histories.put(lot, events);
-          links.check(lot, histories);
           audited++;
         });
   }

@@ -23,6 +23,8 @@ import java.util.function.Consumer;
 final class Clients {
   private static final int STEPS_IN_FLIGHT = 4;
 
+  final RevivalAnswers revivals = new RevivalAnswers();
+
   private final World world;
   private final List<Gateway> gateways;
   private int keys;
@@ -71,6 +73,7 @@ final class Clients {
           send.accept(
               router,
               outcome -> {
+                revivals.note(sale, outcome, world.time());
                 run.answered |= outcome instanceof Outcome.Done;
                 answer.accept(outcome);
               });

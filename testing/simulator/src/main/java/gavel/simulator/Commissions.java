@@ -9,6 +9,7 @@ import gavel.protocol.auction.LotStatus;
 import gavel.protocol.auction.LotView;
 import gavel.protocol.auction.PlacedBids;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -22,6 +23,7 @@ final class Commissions {
    * @param accepted how many of them the clerk was told were accepted
    * @param outdated the rows that were turned away before the lot saw them, lest they undo a
    *     correction
+   * @param seen the lot's version that the clerk had seen
    */
   private record Entered(
       Lot lot,
@@ -29,7 +31,9 @@ final class Commissions {
       List<String> bidders,
       boolean decided,
       int accepted,
-      List<PlacedBids.Refused> outdated) {}
+      List<PlacedBids.Refused> outdated,
+      long seen,
+      long answeredAt) {}
 
   private final World world;
   private final Clients clients;
@@ -83,7 +87,16 @@ final class Commissions {
               answer.getPlaced().getRefusedList().stream()
                   .filter(row -> row.getCode().equals("edited_meanwhile"))
                   .toList();
-          entered.add(new Entered(lot, reason, bidders, decided, accepted, outdated));
+          entered.add(
+              new Entered(
+                  lot,
+                  reason,
+                  bidders,
+                  decided,
+                  accepted,
+                  outdated,
+                  view.getVersion(),
+                  world.time()));
         });
   }
 
@@ -98,8 +111,10 @@ final class Commissions {
           () -> told + ", but the history has " + events);
       for (PlacedBids.Refused row : told.outdated()) {
         Lot lot = new Lot(told.lot().sale(), row.getLot());
+        Map<Lot, List<Event>> before = new HashMap<>(histories);
+        before.computeIfPresent(lot, (_, all) -> upTo(told, all));
         Check.RECEIPT_KEPT.require(
-            wasCorrected(row.getBidder(), lot, histories) || isAboveACut(row, lot, histories),
+            wasCorrected(row.getBidder(), lot, before) || isAboveACut(row, told, lot, before),
             () -> told + ", but nothing had lessened a bid of " + row.getBidder() + "'s");
       }
     }
@@ -132,12 +147,48 @@ final class Commissions {
     return there;
   }
 
-  /** A cut puts in doubt only its own client's amounts, and those above what it left. */
+  /** The events that may have come before a row. A list that left none is placed by its answer. */
+  private static List<Event> upTo(Entered told, List<Event> history) {
+    List<Event> own = history.stream().filter(it -> isOf(told, it)).toList();
+    return history.stream()
+        .filter(
+            it ->
+                own.isEmpty()
+                    ? it.getAt() <= told.answeredAt() + Evidence.SKEW_MILLIS
+                    : it.getSequence() <= own.getLast().getSequence())
+        .toList();
+  }
+
+  private static boolean isOf(Entered told, Event event) {
+    return event.getReason().equals(told.reason()) && event.getCarriedFrom() == 0;
+  }
+
+  /**
+   * A cut puts in doubt only its own client's amounts above what it left, until they bid as much.
+   */
   private static boolean isAboveACut(
-      PlacedBids.Refused row, Lot lot, Map<Lot, List<Event>> histories) {
-    return sinceFirstOffering(lot, histories)
-        .filter(it -> it.getBidder().equals(row.getBidder()))
-        .anyMatch(it -> it.getType() == Event.Type.MAXIMUM_CUT && it.getAmount() < row.getAmount());
+      PlacedBids.Refused row, Entered told, Lot lot, Map<Lot, List<Event>> before) {
+    List<Event> history = Objects.requireNonNull(before.get(lot));
+    List<Event> perhapsLater =
+        history.stream().anyMatch(it -> isOf(told, it))
+            ? history.stream().dropWhile(it -> !isOf(told, it)).toList()
+            : history.stream()
+                .filter(it -> !lot.equals(told.lot()) || it.getVersion() >= told.seen())
+                .toList();
+    boolean cut = false;
+    for (Event event : sinceFirstOffering(lot, before).toList()) {
+      if (!event.getBidder().equals(row.getBidder())) {
+        continue;
+      }
+      if (event.getType() == Event.Type.MAXIMUM_CUT) {
+        cut |= event.getAmount() < row.getAmount();
+      } else if (event.getType() == Event.Type.BID_ACCEPTED
+          && event.getCarriedFrom() == 0
+          && !perhapsLater.contains(event)) {
+        cut &= event.getAmount() < row.getAmount();
+      }
+    }
+    return cut;
   }
 
   private static Stream<Event> sinceFirstOffering(Lot lot, Map<Lot, List<Event>> histories) {

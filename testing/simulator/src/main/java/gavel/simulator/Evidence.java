@@ -30,6 +30,10 @@ final class Evidence {
 
   private static final class Sightings {
     final NavigableMap<Long, LotView> views = new TreeMap<>();
+
+    /** For each version, the first from which it was said that only the clock has changed. */
+    final NavigableMap<Long, Long> sameFrom = new TreeMap<>();
+
     long newestVersion;
     long latestEnd;
     long latestAccepted;
@@ -103,12 +107,18 @@ final class Evidence {
     LotView same = seen.views.put(view.getVersion(), view);
     Check.FORWARD_ONLY.require(
         same == null || same.equals(view), () -> "one version is both " + same + " and " + view);
-    long sameFrom = view.getVersion() - shown.getClockVersions();
-    for (LotView earlier : seen.views.subMap(sameFrom, view.getVersion()).values()) {
-      Check.FORWARD_ONLY.require(
-          withoutClock(earlier).equals(withoutClock(view)),
-          () -> "more than the clock has changed between " + earlier + " and " + shown);
-    }
+    seen.sameFrom.merge(view.getVersion(), view.getVersion() - shown.getClockVersions(), Math::min);
+    seen.sameFrom
+        .tailMap(view.getVersion())
+        .forEach(
+            (version, from) -> {
+              if (from <= view.getVersion()) {
+                seen.views
+                    .subMap(from, true, version, true)
+                    .values()
+                    .forEach(it -> requireSameButForClock(it, view));
+              }
+            });
     var older = seen.views.lowerEntry(view.getVersion());
     var newer = seen.views.higherEntry(view.getVersion());
     if (older != null) {
@@ -129,6 +139,12 @@ final class Evidence {
       }
     }
     sighted(lot, view.getVersion(), view.getEndsAt());
+  }
+
+  private static void requireSameButForClock(LotView one, LotView other) {
+    Check.FORWARD_ONLY.require(
+        withoutClock(one).equals(withoutClock(other)),
+        () -> "more than the clock differs between " + one + " and " + other);
   }
 
   private static LotView withoutClock(LotView view) {

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -107,6 +108,11 @@ final class House {
         reader.catchUp();
       }
     }
+  }
+
+  /** Each sale's events, in the order of the house's log. */
+  void forEachLog(BiConsumer<String, List<FeedEvent>> check) {
+    readers.forEach((sale, reader) -> check.accept(sale, reader.events));
   }
 
   void checkFeeds(Map<Lot, List<Event>> histories) {

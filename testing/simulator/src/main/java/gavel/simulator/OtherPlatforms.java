@@ -5,13 +5,14 @@ import gavel.protocol.auction.Actor;
 import gavel.protocol.auction.BidKind;
 import gavel.protocol.auction.Command;
 import gavel.protocol.auction.Event;
+import gavel.protocol.auction.FeedEvent;
 import gavel.protocol.auction.LotStatus;
 import gavel.protocol.auction.LotView;
 import gavel.protocol.auction.OtherPlatform;
 import gavel.protocol.auction.Result;
 import gavel.protocol.auction.Settlement;
 import java.util.ArrayList;
-import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -34,7 +35,7 @@ final class OtherPlatforms {
 
   private record Relayed(Lot lot, String key, Result answer) {}
 
-  private record Named(Lot lot, long hammer) {}
+  private record Named(Lot lot, String key, long hammer) {}
 
   private final World world;
   private final Clients clients;
@@ -66,7 +67,7 @@ final class OtherPlatforms {
           command.build(),
           answer -> {
             if (answer.getPlaced().getAccepted() > answer.getPlaced().getUnchanged()) {
-              named.add(new Named(lot, hammer));
+              named.add(new Named(lot, command.getKey(), hammer));
             }
           });
       return;
@@ -105,14 +106,29 @@ final class OtherPlatforms {
     Check.ONE_SETTLEMENT.require(
         adjusted.size() == named.size() && Set.copyOf(adjusted).size() == adjusted.size(),
         () -> "a platform named the buyers of " + named + ", but the histories have " + adjusted);
-    // A platform knows a lot by its number, so a row goes to a re-offer that was made meanwhile.
-    adjusted.sort(Comparator.comparing(Lot::id));
-    named.sort(Comparator.comparing(it -> it.lot().id()));
     for (Named row : named) {
-      Lot bought = adjusted.stream().filter(it -> offers(it, row.lot())).findFirst().orElse(null);
+      Lot bought =
+          adjusted.stream()
+              .filter(it -> offers(it, row.lot()))
+              .filter(
+                  it ->
+                      Objects.requireNonNull(histories.get(it)).stream()
+                          .anyMatch(event -> event.getKey().equals(row.key())))
+              .findFirst()
+              .orElse(null);
       Check.ONE_SETTLEMENT.require(bought != null, () -> row + " is in no history of that lot");
-      adjusted.remove(bought);
       purchases.add(purchase(row.lot().sale(), Objects.requireNonNull(bought).id(), row.hammer()));
+    }
+  }
+
+  /** A platform knows a lot by its number, so a row must go to the last offering at that time. */
+  static void checkOfferings(List<FeedEvent> log) {
+    Set<String> offered = new HashSet<>();
+    for (FeedEvent entry : log) {
+      offered.add(entry.getLot());
+      Check.ONE_SETTLEMENT.require(
+          !entry.getEvent().getBidder().equals(BUYER) || !offered.contains(entry.getLot() + "-R"),
+          () -> "the lot had been offered again before " + entry);
     }
   }
 

@@ -1,10 +1,12 @@
 package gavel.simulator;
 
+import static java.util.Objects.requireNonNull;
+
 import gavel.protocol.auction.BidderSpec;
 import gavel.protocol.auction.Command;
 import gavel.protocol.auction.Event;
+import gavel.protocol.auction.FeedEvent;
 import gavel.protocol.auction.RegistrationStatus;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,13 +21,10 @@ final class Restrictions {
   /** The most that a bidder may pay for a lot, in answer to any bid made after {@code since}. */
   private record Ceiling(long amount, long since) {}
 
-  private record Cut(Lot lot, Event event) {}
-
   private final World world;
   private final Clients clients;
   private final Map<Who, Ceiling> ceilings = new HashMap<>();
   private final Predicate<String> isSealed;
-  private final List<Cut> cutsOfRestedLeads = new ArrayList<>();
 
   Restrictions(World world, Clients clients, Predicate<String> isSealed) {
     this.isSealed = isSealed;
@@ -70,9 +69,6 @@ final class Restrictions {
       Ceiling ceiling = ceilings.get(new Who(lot.sale(), leader));
       if (event.getType() == Event.Type.MAXIMUM_CUT) {
         boolean byDefaultLimit = ceiling == null && rested && event.getCode().equals("over_limit");
-        if (byDefaultLimit) {
-          cutsOfRestedLeads.add(new Cut(lot, event));
-        }
         Check.SPENDING_LIMIT.require(
             (ceiling != null || byDefaultLimit)
                 && event.getBidder().equals(leader)
@@ -87,21 +83,23 @@ final class Restrictions {
     }
   }
 
-  /** A lead on a sealed lot uses no limit until the lot opens, so other lots may have taken it. */
-  void checkRestedLeads(Map<Lot, List<Event>> histories) {
-    // A lot and its re-offers are the same goods, and count once.
-    Map<Lot, List<Event>> byGoods = new HashMap<>();
-    histories.forEach(
-        (lot, events) ->
-            byGoods
-                .computeIfAbsent(
-                    new Lot(lot.sale(), lot.id().replaceAll("(-R)+$", "")), _ -> new ArrayList<>())
-                .addAll(events));
-    for (Cut cut : cutsOfRestedLeads) {
-      Check.SPENDING_LIMIT.require(
-          SealedBooks.mostCommitted(byGoods, cut.lot().sale(), cut.event().getBidder())
-              > Staff.LIMIT,
-          () -> cut.lot() + " had no cause for " + cut.event());
+  /** Each cut to a limit must leave exactly what the bidder's other lots then left of it. */
+  void checkCuts(String sale, List<FeedEvent> log, Evidence evidence) {
+    var commitments =
+        new Commitments(
+            isSealed.test(sale),
+            id ->
+                Math.max(1, requireNonNull(evidence.newestView(new Lot(sale, id))).getQuantity()));
+    for (FeedEvent entry : log) {
+      Event event = entry.getEvent();
+      if (event.getType() == Event.Type.MAXIMUM_CUT) {
+        Check.SPENDING_LIMIT.require(
+            event.getCode().equals("over_limit")
+                ? commitments.explains(entry)
+                : event.getAmount() == event.getPrice(),
+            () -> "the limit left something else than " + entry);
+      }
+      commitments.take(entry);
     }
   }
 }

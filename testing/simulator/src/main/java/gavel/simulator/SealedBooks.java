@@ -116,7 +116,7 @@ final class SealedBooks {
         });
   }
 
-  static long mostCommitted(Map<Lot, List<Event>> histories, String sale, String bidder) {
+  private static long mostCommitted(Map<Lot, List<Event>> histories, String sale, String bidder) {
     return histories.entrySet().stream()
         .filter(lot -> lot.getKey().sale().equals(sale))
         .mapToLong(

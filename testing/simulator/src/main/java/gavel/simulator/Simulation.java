@@ -293,13 +293,19 @@ final class Simulation {
     slips.check(audit.histories());
     commissions.check(audit.histories());
     sealedBooks.check(audit.histories(), restrictions);
-    restrictions.checkRestedLeads(audit.histories());
     eitherOrClients.check(audit.histories());
     platforms.check(audit.histories());
     audit.histories().forEach(RostrumAids::check);
     house.catchUp();
     await(house::isIdle, () -> "a feed was not read to its end");
     house.checkFeeds(audit.histories());
+    house.forEachLog(
+        (sale, log) -> {
+          restrictions.checkCuts(sale, log, evidence);
+          audit.links.check(sale, log);
+          OtherPlatforms.checkOfferings(log);
+          clients.revivals.check(sale, log);
+        });
     Check.EVERY_EVENT.require(
         world.poll(house::hasPostedAll, TIMEOUT_MILLIS), () -> "the webhook lacks an event");
     await(
