@@ -45,3 +45,10 @@ A call that is booked or cancelled by hand writes one or two more small records,
 - A call that was cancelled before format 7 left no mark, so an old file can book it again.
 - A later file that raises a bid, and has no Plus One column, takes the plus one away.
 - A platform's named buyer takes the room's lowest free paddle.
+
+## Files as people save them
+
+Each of the six kinds was written again in about 60 ways, such as with other separators, encodings, title rows and spellings of numbers, and sent to a real cluster as a dry run. None was misread, and each refusal's first message named its cause.
+
+Platforms' help pages say little of the columns of their results. One lists unsold lots with a hammer of 0, beside "Lot Description", "Estimate From" and "Estimate To". Another marks the room's lots as a floor bidder's.
+Those three headings refused the file, and "Floor" was taken as one buyer's id, which would have gathered unrelated lots on one invoice. The columns are now left out, and so are such rows. No real file of results could be had.

@@ -17,7 +17,8 @@ final class Placeholders {
 
   private static final Pattern ANYBODY =
       Pattern.compile(
-          "(?i)0+([.,]0+)?|na|nan|guest|anon(ymous)?|unsold|not sold|passed|ditto|(same )?as above|[^\\p{L}\\p{N}]+");
+          "(?i)0+([.,]0+)?|na|nan|guest|anon(ymous)?|unsold|not sold|passed|floor( bid(der)?)?|(sale)?room"
+              + "|ditto|(same )?as above|[^\\p{L}\\p{N}]+");
 
   private Placeholders() {}
 

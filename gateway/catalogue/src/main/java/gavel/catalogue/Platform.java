@@ -68,7 +68,8 @@ record Platform(Set<String> signature, Map<String, String> fields, Set<String> u
           "",
           Map.of(),
           "Title, Lot Title, Description, Estimate, Low Estimate, High Estimate, Premium,"
-              + " Buyer's Premium, Buyer Premium, Tax, VAT, Sales Tax, Total, Invoice, Invoice Number");
+              + " Buyer's Premium, Buyer Premium, Tax, VAT, Sales Tax, Total, Invoice, Invoice Number,"
+              + " Lot Description, Estimate From, Estimate To");
 
   static final List<Platform> OF_RESULTS = List.of(ANY_RESULTS, ANY_BIDDER_LIST, WITH_CITIES);
   static final List<Platform> OF_CATALOGUES =

@@ -18,7 +18,9 @@ public final class ResultList {
   private static final Field LOT = Catalogue.LOT;
   private static final Field HAMMER =
       Field.of(
-          "hammer", REQUIRED, "Hammer, Hammer Price, Sale Price, Sold For, Winning Bid, Price");
+          "hammer",
+          REQUIRED,
+          "Hammer, Hammer Price, Sale Price, Sold Price, Sold For, Winning Bid, Price");
   private static final Field BUYER =
       new Field(
           "buyer",

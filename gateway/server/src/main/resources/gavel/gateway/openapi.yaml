@@ -2938,6 +2938,7 @@ components:
         adjusted: {type: boolean}
         number: {type: string, description: "The lot number to show the buyer, if it is not the id."}
         quantity: {type: integer, format: int32, description: "If the lot is priced by the piece. The amounts are for all of them."}
+        paddle: {type: integer, format: int32, description: "The platform's paddle that won the lot, if results have since named its buyer."}
     Register:
       type: object
       additionalProperties: false

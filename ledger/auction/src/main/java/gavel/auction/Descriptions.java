@@ -17,6 +17,7 @@ import gavel.auction.bidding.PlatformBuyers;
 import gavel.auction.bidding.WaitingBids;
 import gavel.auction.bidding.WatchLists;
 import gavel.auction.catalogue.Announcements;
+import gavel.auction.catalogue.BidderCells;
 import gavel.auction.catalogue.CatalogueEdits;
 import gavel.auction.catalogue.Drafts;
 import gavel.auction.catalogue.Installer;
@@ -149,7 +150,13 @@ final class Descriptions {
       case PUT_BIDDER ->
           describe(CLERK, Stage.ANY, Awaits.NO_END, Revision.WRITES_SALE)
               .passImport(this::isImportingLots)
-              .run(registry::putBidder);
+              .run(
+                  (sale, _) ->
+                      BidderCells.saveByHand(
+                          workingSet,
+                          sale,
+                          command.getPutBidder().getBidder(),
+                          () -> registry.putBidder(sale, command)));
       case PUT_BIDDERS -> {
         PutBidders list = command.getPutBidders();
         yield describe(CLERK, Stage.ANY, Awaits.NO_END, Revision.WRITES_SALE)

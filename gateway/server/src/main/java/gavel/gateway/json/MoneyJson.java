@@ -66,6 +66,7 @@ public final class MoneyJson {
                         item.text("lot", line.getLot())
                             .textIfAny("number", line.getNumber())
                             .numberIfAny("quantity", line.getQuantity())
+                            .numberIfAny("paddle", line.getPaddle())
                             .text("title", line.getTitle()),
                         line.getAmounts())
                     .text("settlement", line.getSettlement())

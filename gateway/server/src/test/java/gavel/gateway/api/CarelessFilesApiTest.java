@@ -6,12 +6,54 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What is particular to files of results, bids, calls and a running order. */
 class CarelessFilesApiTest extends PlatformSaleFixture {
   private static final String BUYERS = "Lot,Hammer,Buyer,Name,Email\n";
   private static final String GROUPS = "Lot,Bidder,Amount,Either/Or\n";
   private static final String EVE = "/bidders/platform:mart:buyer:";
+
+  @Test
+  void resultsMayListTheRoomsLotsAndThoseThatDidNotSell() {
+    sellToPlatform("1", 5017);
+    sellToPlatform("2", 5018);
+    String rows =
+        "Lot Number,Lot Description,Estimate From,Estimate To,Sold Price,Buyer\n"
+            + "1,Vase,1,2,200,882\n2,Desk,1,2,200,Floor\n3,Rug,1,2,0,";
+    file(RESULTS, rows).is(200, "accepted=1", "ignored_rows/0/row=3", "ignored_rows/1/row=4");
+  }
+
+  @Test
+  void anInvoiceNamesThePlatformsPaddleThatWonEachLot() {
+    sellToPlatform("1", 5017);
+    sellToPlatform("2", 5018);
+    file(RESULTS, "Lot,Hammer,Buyer\n1,200,882\n2,200,882").is(200, "accepted=2");
+    read("/invoices").is(200, "invoices/0/lines/0/paddle=5017", "invoices/0/lines/1/paddle=5018");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "Buyer Class,export,buyer_class,\"export\"",
+    "Consignor,V1,consignor,\"V1\"",
+    "Limit,500,limit,50000"
+  })
+  void whatStaffTypedAndClearedDoesNotComeBackUnasked(
+      String heading, String cell, String field, String value) {
+    String sale = "/v1/sales/classes";
+    put(
+            sale,
+            admin,
+            "{'title':'S','currency':'GBP','buyer_classes':[{'code':'export','exempt_from':['tax']}]}")
+        .is(201);
+    put(sale + "/bidders/cy", admin, "{'%s':%s}".formatted(field, value)).is(201);
+    String cleared = field.equals("limit") ? "{'clear_limit':true}" : "{'" + field + "':''}";
+    put(sale + "/bidders/cy", admin, cleared).is(200, field + "=");
+    String rows = "Bidder,%s\ncy,%s".formatted(heading, cell);
+    post(sale + BIDDERS, admin, rows).is(422, "errors/0/cell=B2");
+    post(sale + BIDDERS + "?edits=replace", admin, rows).is(200, "updated=1");
+  }
 
   @Test
   void oneBuyerIsOnePerson() {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import gavel.auction.Formats;
 import gavel.protocol.auction.Command;
 import gavel.protocol.auction.PutConditions;
+import io.netty.handler.codec.http.HttpMethod;
 import org.junit.jupiter.api.Test;
 
 /** A sale's date, venue and conditions, and what a bidder has accepted. */
@@ -29,6 +30,9 @@ class ConditionsApiTest extends HouseFixture {
   void theLongestConditionsFitInAnyScript() {
     timedSale("");
     String text = "\uD840\uDC00".repeat(100_000);
+    // The fixture stands behind the connection, which applies this limit.
+    assertThat(Routes.find(HttpMethod.PUT, Target.parse(CONDITIONS)).maxBody())
+        .isGreaterThan(text.length() * "\\uD840".length());
     put(CONDITIONS, admin, "{'text':'" + text + "'}").is(200, "conditions_version=1");
     assertThat(get(CONDITIONS, admin).is(200).json().get("text").asText()).isEqualTo(text);
   }

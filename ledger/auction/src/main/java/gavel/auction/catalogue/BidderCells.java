@@ -7,16 +7,20 @@ import gavel.auction.state.Keys;
 import gavel.auction.state.Problems;
 import gavel.auction.state.Records;
 import gavel.auction.state.Sale;
+import gavel.auction.state.SizeLimits;
+import gavel.auction.state.WorkingSet;
 import gavel.protocol.auction.BidderSpec;
 import gavel.protocol.auction.Call;
 import gavel.protocol.auction.Imported;
 import gavel.protocol.auction.OnEdits;
 import gavel.protocol.auction.RegistrationStatus;
+import gavel.protocol.auction.Result;
 import gavel.protocol.auction.store.BidderRecordOrBuilder;
 import gavel.protocol.auction.store.FileCells;
 import gavel.protocol.auction.store.ImportRow;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** Weighs the {@link Cells} of one row of a list of bidders. An empty cell says nothing. */
@@ -58,6 +62,28 @@ public final class BidderCells {
       fields(sale).forEach(field -> cells.assume(field, mark(asRow(bidder.state), field)));
     }
     records.put(Keys.bidderCells(sale.id, bidder.id), cells.toKeep());
+  }
+
+  /** Makes a save by hand. A blank that it leaves would otherwise pass for one never filled. */
+  public static Result saveByHand(
+      WorkingSet workingSet, Sale sale, String id, Supplier<Result> save) {
+    if (!workingSet.shard.features().gatesFiles() || !SizeLimits.isId(id)) {
+      return save.get();
+    }
+    Bidder bidder = workingSet.bidder(sale, id);
+    BidderSpec before = asRow(bidder.state);
+    Result result = save.get();
+    BidderSpec after = asRow(bidder.state);
+    Records records = workingSet.records;
+    for (int field : List.of(LIMIT, CONSIGNOR, BUYER_CLASS)) {
+      if (mark(before, field) != 0 && mark(after, field) == 0) {
+        Keys key = Keys.bidderCells(sale.id, bidder.id);
+        var cells = new Cells(records, key, Cells.UNTOLD);
+        cells.noteReplaced(field, mark(before, field));
+        records.put(key, cells.toKeep());
+      }
+    }
+    return result;
   }
 
   /** Cells without the name, email and telephone number, which no file may then put back. */

@@ -129,6 +129,16 @@ public final class Cells {
     known.setLast(cell).clearReplaced().addAllReplaced(latest);
   }
 
+  /** Puts any later cell with this value in doubt, since staff have taken it away. */
+  void noteReplaced(int field, long value) {
+    assume(field, 0);
+    var known = Objects.requireNonNull(find(field));
+    if (!all(field).contains(value)) {
+      var older = known.getReplacedList().stream().limit(MAX_REPLACED - 1).toList();
+      known.clearReplaced().addReplaced(value).addAllReplaced(older);
+    }
+  }
+
   /** Every value that is kept for a field, the last one first. */
   public List<Long> all(int field) {
     var known = find(field);

@@ -7,8 +7,10 @@ import gavel.auction.state.Code;
 import gavel.auction.state.Keys;
 import gavel.auction.state.Lot;
 import gavel.auction.state.Money;
+import gavel.auction.state.Platforms;
 import gavel.auction.state.Records;
 import gavel.auction.state.Sale;
+import gavel.auction.state.Standings;
 import gavel.auction.state.WorkingSet;
 import gavel.protocol.auction.Amounts;
 import gavel.protocol.auction.Invoice;
@@ -80,6 +82,12 @@ final class Invoices {
     return buyer[0];
   }
 
+  private int platformPaddle(Sale sale, Lot lot, Bidder buyer) {
+    return lot.buyer().equals(buyer.id)
+        ? Platforms.paddleOf(sale, new Standings(workingSet).paddleBehind(sale, lot, buyer.id))
+        : 0;
+  }
+
   private Invoice gather(Sale sale, Bidder buyer, String after, Reading reading) {
     var invoice =
         Invoice.newBuilder()
@@ -110,6 +118,7 @@ final class Invoices {
                   Invoice.Line.newBuilder()
                       .setLot(lot.id())
                       .setNumber(lot.state.getNumber())
+                      .setPaddle(platformPaddle(sale, lot, buyer))
                       .setQuantity(lot.state.getQuantity())
                       .setTitle(lot.state.getTitle())
                       .setSettlement(owed.getSettlement().getId())
