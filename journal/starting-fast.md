@@ -135,3 +135,7 @@ Only giving up eager compiling helps, and that exists for a first storm, which I
 
 **On starved cores** a replica's first 1.5 s, which it leaves to the survey, had passed before its first turn. It then spent 1.4 s of a 12 s wait on loading the rules' classes. That time is now counted in ticks (`EarlyReplayTest`).
 The separate test still fails, with 7 and 8 s against 5, and 5 to 10 s before. The thread gets a twentieth of a core, and needs about twenty turns of 20 to 50 ms of cold code.
+
+### Without eager compiling
+
+The question, written before any machine was borrowed: on four-core machines with a tunnel, how much sooner does a power cut's first receipt come if the ledgers do not compile eagerly, and what does a first storm pay? One machine's rig has no idle core, so it overstates the gain.
