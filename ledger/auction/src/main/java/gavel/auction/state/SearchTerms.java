@@ -13,7 +13,10 @@ import org.jspecify.annotations.Nullable;
  * @param number all of it, which may name a lot or a paddle
  */
 public record SearchTerms(List<String> words, String number) {
-  private static final Pattern SEPARATORS = Pattern.compile("[\\s,;:\"“”„«»()\\p{Pd}]+");
+  /** An initial also ends a word, since a title may have a space after it. */
+  private static final Pattern SEPARATORS =
+      Pattern.compile("[\\s,;:\"“”„«»()\\p{Pd}]+|(?<=(?<![\\p{L}\\d])\\p{L}\\.)(?=\\p{L})");
+
   private static final Pattern LOT =
       Pattern.compile(
           "(?i)^(lot(?=[\\s#\\d]))?\\s*((no\\.?|nr\\.?|number|№)(?=[\\s#\\d]))?\\s*#?\\s*");

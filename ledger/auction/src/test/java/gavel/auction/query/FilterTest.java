@@ -146,6 +146,16 @@ class FilterTest {
   }
 
   @Test
+  void initialsAreFoundWithOrWithoutSpaces() {
+    var lots = list(lot("2").setTitle("L. S. Lowry, Mill"), lot("3").setTitle("L.S. Lowry, 1.5 m"));
+    accepted(room.send(room.staff().setPutLots(lots)));
+    for (String typed : new String[] {"L.S. Lowry", "L. S. Lowry", "L.S.Lowry"}) {
+      assertThat(found(typed)).containsExactly("2", "3");
+    }
+    assertThat(found("1.5")).containsExactly("3");
+  }
+
+  @Test
   void whatKeyboardsLackNeedNotBeTyped() {
     String title = "½ Maho\u00adgany Wedg\u200bwood Hawaiʻi Guðmundur Ħamrun שָׁלוֹם مُحَمَّد";
     accepted(room.send(room.staff().setPutLot(lot("2").setTitle(title))));
