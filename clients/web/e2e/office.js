@@ -69,7 +69,7 @@ export const OFFICE = {
     const page = await desk(world, "sales/long-book/book");
     const rows = lots.slice(2).map((lot) => `${lot},a,200\n`);
     await check(page, "Bids", `Lot,Bidder,Amount\n${rows.join("")}1,b,200\n2,b,200\n`);
-    await sees(page, ".note", "1 would be refused");
+    await sees(page, ".note", /\b1 would be refused/);
     await press(page, "Import 40 bids");
     await sees(page, ".note[data-tone=bad]", "Placed 39 bids, and refused 1");
     const box = await page.getByText("Placed 39 bids").boundingBox();

@@ -61,6 +61,7 @@ async function claimNoWinAfterExpiry(world) {
   await page.evaluate(() => (location.hash = "lot=1"));
   await sees(page, ".clock", "Sold");
   assert.equal(await page.textContent(".standing"), "");
+  assert.ok(said.length > 0, "nothing was recorded");
   assert.doesNotMatch(said.join(), /You won/);
 }
 

@@ -266,8 +266,10 @@ test("failed bids are retried one at a time, and a new bid never waits for them"
   const placed = errors.map(() => outbox.place(BID));
   await letRetriesRun(t);
   assert.equal(sent.length, 4);
-  placed.push(outbox.place(BID));
-  assert.deepEqual([heard.length, sent.length], [0, 5]);
+  const fresh = outbox.place(BID);
+  assert.equal(sent.length, 5);
+  await fresh;
+  assert.ok(heard.length > 0, "its receipt waits for no retry either");
   answer(receipt());
   await Promise.all(placed);
   assert.deepEqual([heard.length, sent.length], [4, 7]);

@@ -43,6 +43,19 @@ test("every other handshake with a gateway that refuses them bears the token", (
   }
 });
 
+test("so does every other handshake of a page with nothing at stake", (t) => {
+  const { sockets, pass } = connected(t);
+  for (let refused = 0; refused < 20; refused++) {
+    sockets[refused].onclose();
+    while (!sockets[refused + 1]) pass(10);
+  }
+  for (const host of ["one", "two"]) {
+    const tries = sockets.slice(1).filter(({ url }) => url.includes(`//${host}/`));
+    const offered = tries.slice(0, 4).map(({ protocols }) => protocols.length);
+    assert.deepEqual(offered, [0, 2, 0, 2]);
+  }
+});
+
 test("a token whose key the gateway lacks is sent again", (t) => {
   const { sockets, pass } = connected(t);
   sockets[0].say({ type: "error", status: 503, code: "keys_unavailable" });
@@ -169,6 +182,33 @@ test("at most three slow gateways are dialled at once", (t) => {
   sockets[0].onclose();
   pass(1990);
   assert.equal(sockets.length, 1 + 3);
+});
+
+test("a page with nothing at stake never has more than three dials either", (t) => {
+  const gateways = [..."abcde"].map((name) => `http://${name}`);
+  const { sockets, pass } = connected(t, 0, gateways);
+  sockets[0].onclose();
+  let most = 0;
+  for (let second = 0; second < 120; second++) {
+    pass(1000);
+    most = Math.max(most, sockets.filter(({ readyState }) => readyState === 0).length);
+  }
+  assert.equal(most, 3);
+});
+
+test("watchers who find gateways dead do not all go on to one", (t) => {
+  const gateways = [..."abcde"].map((name) => `http://${name}`);
+  const tried = [0, 0.25, 0.5, 0.75].map((jitter) => {
+    const { stream, sockets, pass } = connected(t, jitter, gateways);
+    for (const dead of [0, 1, 2]) {
+      sockets[dead].onclose();
+      while (!sockets[dead + 1]) pass(10);
+    }
+    stream.close();
+    t.mock.timers.reset();
+    return sockets[3].url;
+  });
+  assert.ok(new Set(tried).size >= 3, `${tried}`);
 });
 
 test("those who find a gateway dead go on to any of the others", (t) => {
@@ -364,6 +404,19 @@ test("a gateway that has lost a lot is left, but only for one that has it", (t) 
   pass(1100);
   assert.deepEqual([sockets[0].readyState, stream.gateway], [3, "https://two"]);
   assert.deepEqual(lotsAsked(scout), [["1"], undefined, ["1", "2"]]);
+});
+
+test("a scout that fails with no close, as in Node 20, is followed by another", (t) => {
+  const { stream, sockets, passAnswered } = connected(t);
+  sockets[0].say({ type: "stale", lot: "1" });
+  while (!sockets[1]) passAnswered(1);
+  sockets[1].onerror();
+  while (!sockets[2]) passAnswered(1);
+  sockets[2].accept();
+  sockets[2].say({ type: "lot", lot: "1", version: 8 });
+  sockets[2].onerror();
+  passAnswered(2);
+  assert.deepEqual([stream.gateway, sockets[0].readyState], ["http://one", 1]);
 });
 
 test("a bidder whose lot is about to end scouts before its gap has run out", (t) => {

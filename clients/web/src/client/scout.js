@@ -81,7 +81,7 @@ export class Scout {
     const gateway = gateways[this.#tries++ % gateways.length];
     const socket = (this.#socket = dial(gateway));
     socket.onopen = () => socket.send(JSON.stringify(watch));
-    socket.onclose = () => (this.#found = null);
+    socket.onerror = socket.onclose = () => (this.#found = null);
     socket.onmessage = (event) => {
       const { type } = typeof event.data === "string" ? JSON.parse(event.data) : { type: "beat" };
       if (type !== "lot" && type !== "no_lot") return;
