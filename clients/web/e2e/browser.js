@@ -29,9 +29,16 @@ function onPath(program) {
   return execFileSync("which", [program], { encoding: "utf8" }).trim();
 }
 
+const chromiumOnPath = () => ({ executablePath: process.env.CHROMIUM ?? onPath("chromium") });
+
+/** @param {string} profile a folder in which it keeps its history */
+export function startLastingChromium(profile) {
+  return chromium.launchPersistentContext(profile, chromiumOnPath());
+}
+
 /** @type {Record<string, () => Promise<any>>} */
 const LAUNCHERS = {
-  chromium: () => chromium.launch({ executablePath: process.env.CHROMIUM ?? onPath("chromium") }),
+  chromium: () => chromium.launch(chromiumOnPath()),
   // This channel drives an unpatched Firefox by WebDriver BiDi. Later Playwrights send it a command
   // that Firefox ESR 153 lacks.
   firefox: async () =>

@@ -181,6 +181,8 @@ export const HASTE = {
     const { staff } = world.cluster;
     const sale = await liveSale(world, "long-title");
     await sale.revise(1, { title: LONG_TITLE, reserve: 20_000, low_estimate: 20_000 });
+    await staff.write("PUT", `${sale.api}/bidders/cy`, { paddle: 103, name: "Cy Moss" });
+    await staff.write("POST", `${sale.api}/lots/1/calls`, { paddle: 103, caller: "Tom" });
     await sale.rostrum(1, "open");
     await sale.bidUpTo("a", 1, 300);
     await staff.write("POST", `${sale.api}/message`, {
@@ -200,6 +202,7 @@ export const HASTE = {
     await sale.bidUpTo("b", 1, 220);
     await sees(auctioneer, ".price", "£240");
     assert.ok(await reserve?.evaluate((it) => it.isConnected), "a screen reader would repeat it");
+    await sees(auctioneer, ".calls", "Cy Moss");
     for (const size of [
       { width: 1366, height: 650 },
       { width: 1536, height: 730 },
@@ -207,6 +210,7 @@ export const HASTE = {
       await auctioneer.setViewportSize(size);
       for (const part of [".ask", ".figures .badge"]) await isInSight(auctioneer, part);
     }
+    await isInSight(auctioneer, ".calls");
   },
 
   async "a colleague's save stops an edit of a lot or the conditions only until it is seen"(world) {

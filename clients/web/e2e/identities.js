@@ -1,8 +1,10 @@
 import assert from "node:assert/strict";
+import { mkdtempSync, readFileSync } from "node:fs";
+import { join } from "node:path";
 import { expectedToFail } from "../test/expected-failure.js";
-import { fits, press, sees } from "./browser.js";
+import { fits, press, sees, startLastingChromium } from "./browser.js";
 import { liveSale } from "./live-sale.js";
-import { until } from "./timing.js";
+import { HANG_MS, until } from "./timing.js";
 
 /** @import { Page } from "playwright-core" */
 /** @import { World } from "./pages.test.js" */
@@ -153,6 +155,20 @@ export const IDENTITIES = {
       await sees(alices, ".account", /alice|Watching/);
       const account = await alices.innerText(".account");
       return () => assert.match(account, /Watching/);
+    },
+  ),
+
+  "a token in an address is not left in the browser's history": expectedToFail(
+    "a browser records an address before its page can change it",
+    async (world) => {
+      const sale = await liveSale(world, "remembered");
+      const profile = mkdtempSync(join(world.cluster.dir, "profile-"));
+      const device = await startLastingChromium(profile);
+      device.setDefaultTimeout(HANG_MS);
+      await sale.open("a", await device.newPage()).finally(() => device.close());
+      const history = readFileSync(join(profile, "Default", "History"));
+      assert.ok(history.includes("/sales/remembered"));
+      return () => assert.ok(!history.includes("#token="));
     },
   ),
 

@@ -30,6 +30,7 @@ import { PIECES } from "./pieces.js";
 import { CORRECTIONS } from "./corrections.js";
 import { CROSSINGS } from "./crossings.js";
 import { DELAYS } from "./delays.js";
+import { DETAILS } from "./details.js";
 import { runEvening } from "./evening.js";
 import { releaseHeldCharges } from "./holds.js";
 import { IDENTITIES } from "./identities.js";
@@ -251,6 +252,7 @@ for (const group of [
   SEALED,
   HASTE,
   LEAVINGS,
+  DETAILS,
   RECOVERIES,
   AIDS,
   CHARGES,

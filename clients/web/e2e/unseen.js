@@ -357,12 +357,13 @@ export const UNSEEN = {
 
   async "a tap on a button that a warning covers is logged as not done"(world) {
     const { clerk, type } = await atTheRostrum(world, "covered-button");
+    await clerk.setViewportSize({ width: 800, height: 1280 });
     await type("a");
     await sees(clerk, "[role=alert]", "Type the amount first");
     const hammer = await clerk.getByRole("button", { name: "Hammer" }).boundingBox();
     assert.ok(hammer);
     const [x, y] = [hammer.x + hammer.width / 2, hammer.y + hammer.height / 2];
-    await clerk.setViewportSize({ width: 1280, height: Math.round(y) + 20 });
+    await clerk.setViewportSize({ width: 800, height: Math.round(y) + 20 });
     await clerk.mouse.click(x, y);
     await sees(clerk, ".log li:first-child", "Hammer. Not done");
   },

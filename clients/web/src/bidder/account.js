@@ -22,6 +22,8 @@ export class Account {
   refresh = coalesced(() => this.#fetch());
   /** @type {(error: unknown) => void} */
   onunsaved = () => {};
+  /** Called after the bidder has taken a step, whose form has gone with the focus in it. */
+  onstep = () => {};
 
   /** Undefined until it is known. @type {Registration | null | undefined} */
   #registration;
@@ -185,6 +187,8 @@ export class Account {
     const done = (registration) => {
       this.#registration = registration;
       this.#draw();
+      // Nothing else can take the focus until the step's dialog has closed.
+      setTimeout(this.onstep);
     };
     if (step === "conditions")
       return acceptancePrompt(this.#room, Boolean(this.#registration?.accepted_conditions), done);

@@ -29,6 +29,7 @@ import { News } from "./news.js";
 import { watchPresses } from "./offer.js";
 import { Panel } from "./panel.js";
 import { reminders } from "./reminders.js";
+import { Shield } from "./shield.js";
 import { signInBidder } from "./sign-in.js";
 import { Tray } from "./tray.js";
 import { waitingBids } from "./waiting.js";
@@ -136,11 +137,13 @@ boot(async (http, demo) => {
   const remind = reminders(room, news.toasts);
   watchList.onrefused = (lot, error) => news.notWatched(lot, error);
   const panel = new Panel(room, account, news);
+  account.onstep = () => panel.takeFocus();
   const list = new LotList(room);
   const about = new About(room);
   list.element.prepend(about.element);
   const message = saleMessage(sale);
   const tray = new Tray(message.element, news.toasts.more, news.toasts.element, waiting);
+  const shield = new Shield();
   const aftermath = new Aftermath();
   const top = masthead(sale.title, account.summary);
   connect(room, { account, news, list });
@@ -177,7 +180,9 @@ boot(async (http, demo) => {
     panel.draw(lot);
     list.draw(lot);
     news.toasts.draw((topic, about) => panel.shows(topic, about));
-    tray.keepClear(panel.tapBox, banner.offsetHeight);
+    const { tapBox } = panel;
+    tray.keepClear(tapBox, banner.offsetHeight);
+    shield.follow(tapBox);
   };
 
   if (me) outbox.resume();
@@ -190,4 +195,5 @@ boot(async (http, demo) => {
   fill(document.body, banner, top, new Layout(panel, list, draw).element, tray.element);
   document.addEventListener("visibilitychange", draw);
   draw();
+  if (visitor.pressed) panel.takeFocus();
 });

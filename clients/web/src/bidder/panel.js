@@ -143,6 +143,10 @@ export class Panel {
     this.#offer = new Offer();
     this.#noteOffer();
     this.element.scrollTop = 0;
+    this.takeFocus();
+  }
+
+  takeFocus() {
     this.#title.focus({ preventScroll: true });
   }
 

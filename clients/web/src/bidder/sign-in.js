@@ -37,9 +37,12 @@ import { Memory } from "./memory.js";
  * @property {import("../client/types.js").Me | null} me
  * @property {Storage} storage where their unanswered bids are kept
  * @property {string} fault why their link or saved sign-in did not work, or ""
+ * @property {boolean} pressed whether they signed in by a button, which has gone with the focus
  * @property {() => void} signOut
  * @property {() => boolean} hasLeft whether the page has given up its sign-in, and awaits a reload
  */
+
+const holdsLink = () => Boolean(new URLSearchParams(location.hash.slice(1)).get("link"));
 
 /**
  * A mail scanner may load a link and run its scripts, but presses nothing.
@@ -68,7 +71,7 @@ async function awaitPerson(http) {
  */
 async function useLink(http, sale, name) {
   const unanswered = `gavel.link.${sale}`;
-  if (new URLSearchParams(location.hash.slice(1)).get("link")) await awaitPerson(http);
+  if (holdsLink()) await awaitPerson(http);
   const link = takeFragment("link");
   const earlier = JSON.parse(sessionStorage.getItem(unanswered) ?? "null");
   const body = link ? { link, device: earlier?.device ?? newKey() } : earlier;
@@ -196,7 +199,7 @@ export async function signInBidder(http, sale, demo) {
   if (houseTokens().length && !storage.getItem(name) && !holdsSignIn())
     await useHouseToken(http, sale, name);
   const earlier = savedTokens();
-  const linked = holdsSignIn();
+  const [linked, pressed] = [holdsSignIn(), holdsLink()];
   let fault = (await useLink(http, sale, name)) || (await useToken(http, storage, name, sale));
   const saved = storage.getItem(name);
   // A good link is a sign-in, even if its token is the one that was left here before.
@@ -250,5 +253,5 @@ export async function signInBidder(http, sale, demo) {
     left = true;
     signOutElsewhere(http, domain);
   };
-  return { me, storage, fault, signOut, hasLeft: () => left };
+  return { me, storage, fault, pressed, signOut, hasLeft: () => left };
 }

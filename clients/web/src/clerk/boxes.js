@@ -46,6 +46,13 @@ export class Boxes {
     return !this.#amount.value && !this.#paddle.value;
   }
 
+  /** What is typed, for the log of a command that was not done. */
+  get typed() {
+    return [this.#amount.value, this.#paddle.value && `paddle ${this.#paddle.value}`].filter(
+      Boolean,
+    );
+  }
+
   get hasFocus() {
     return this.element.contains(document.activeElement);
   }

@@ -25,6 +25,7 @@ import {
   estimate,
   headline,
   lotNumber,
+  nameOrId,
   progress,
 } from "../common/words.js";
 import { Book } from "./book.js";
@@ -160,7 +161,7 @@ boot(async (http) => {
     const id = buyerOf(entry);
     if (!id)
       return ["telephone", "platform"].includes(entry.leader_source ?? "") ? "No paddle" : ROOM;
-    return known?.bidder === id ? `Paddle ${known.paddle} · ${known.name ?? id}` : id;
+    return known?.bidder === id ? `Paddle ${known.paddle} · ${nameOrId(known)}` : id;
   };
 
   /** @param {LotState} state */

@@ -2,6 +2,7 @@ import { path } from "../client/http.js";
 import { explain, FAULT, h, setText } from "../common/dom.js";
 import { LotActions } from "../common/lot-actions.js";
 import { nameOf } from "../common/paddles.js";
+import { lotNumber } from "../common/words.js";
 import { Boxes } from "./boxes.js";
 import { Commands } from "./commands.js";
 import { listControls } from "./controls.js";
@@ -281,8 +282,7 @@ export class Rostrum {
   #run(control) {
     const { label, statuses, takes = [], run } = control;
     if (this.#dropping) {
-      this.#log.fail(label);
-      this.#boxes.clear();
+      this.#discard(control);
       this.#drop();
       return false;
     }
@@ -309,10 +309,20 @@ export class Rostrum {
    * @param {Control} control
    * @param {unknown} why
    */
-  #refuse({ label }, why) {
-    this.#log.fail(label);
-    this.#boxes.clear();
+  #refuse(control, why) {
+    this.#discard(control);
     this.#halt(`Not done. ${explain(why)}`);
+  }
+
+  /**
+   * Logs a command that is not sent, with all that the clerk needs to give it again.
+   * @param {Control} control
+   */
+  #discard({ label, statuses }) {
+    const lot = statuses && this.#boxes.begin()?.shown;
+    const command = [label, ...this.#boxes.typed].join(", ");
+    this.#log.fail(lot ? `Lot ${lotNumber(lot)}: ${command}` : command);
+    this.#boxes.clear();
   }
 
   /**

@@ -248,7 +248,11 @@ export function ask(title, body, verb, action, { cancellable = false } = {}) {
   const buttons = h(
     "div",
     { class: "buttons" },
-    h("button", { type: "button", onclick: cancel }, "Cancel"),
+    h(
+      "button",
+      { type: "button", onclick: cancel },
+      verb.startsWith("Cancel") ? "Go back" : "Cancel",
+    ),
     h("button", { class: "primary" }, verb),
   );
   dialog.append(finalForm(confirm, [h("h2", {}, title), ...body, buttons], tooLate));

@@ -1,7 +1,7 @@
 import { path } from "../client/http.js";
 import { h, table } from "./dom.js";
 import { linesOf } from "./money.js";
-import { count, lotNumber } from "./words.js";
+import { count, lotNumber, nameOrId } from "./words.js";
 
 /** @import { Http } from "../client/http.js" */
 /** @import { Amounts, Invoice, LotEntry, Sale } from "../client/types.js" */
@@ -61,12 +61,14 @@ function pieces({ quantity, hammer }, money) {
 }
 
 /**
- * One line for each charge that any of these lots bears, with the tax last.
+ * One line for each charge that any of these lots bears, in the sale's order.
  * @param {Amounts[]} lots
+ * @param {Sale} sale
  */
-function chargeColumns(lots) {
+function chargeColumns(lots, { charges = [] }) {
+  const order = ["premium", ...charges.map(({ code }) => code), "tax"];
   const byCode = new Map(lots.flatMap(linesOf).map((line) => [line.code, line]));
-  return [...byCode.values()].sort((a, b) => Number(a.code === "tax") - Number(b.code === "tax"));
+  return [...byCode.values()].sort((a, b) => order.indexOf(a.code) - order.indexOf(b.code));
 }
 
 /**
@@ -93,7 +95,7 @@ export function caveatNote(caveat) {
 export function invoiceSheet({ reference, buyer, lines, totals }, sale, money, caveat) {
   // A gateway of 0.6.0 gives none.
   reference ??= `${sale.sale}/${buyer.paddle}`;
-  const columns = chargeColumns(lines);
+  const columns = chargeColumns(lines, sale);
   const exact = (/** @type {number | bigint} */ amount) => money.exact(amount);
   const headings = columns.map(({ code, title }) => `>${code === "premium" ? "Premium" : title}`);
   const rows = lines.map((line) => [
@@ -114,7 +116,7 @@ export function invoiceSheet({ reference, buyer, lines, totals }, sale, money, c
         "div",
         {},
         h("p", { class: "eyebrow" }, "Invoice"),
-        h("h2", {}, buyer.name ?? buyer.bidder),
+        h("h2", {}, nameOrId(buyer)),
         h("p", { class: "quiet" }, about),
       ),
       h(

@@ -1,4 +1,5 @@
 import { path } from "../client/http.js";
+import { nameOrId } from "./words.js";
 
 /** @import { Http } from "../client/http.js" */
 
@@ -11,5 +12,5 @@ import { path } from "../client/http.js";
 export async function nameOf(http, sale, bidder) {
   if (!bidder) return "a bid with no paddle";
   const found = await http.get(path`/v1/sales/${sale}/bidders/${bidder}`).catch(console.warn);
-  return found?.paddle ? `paddle ${found.paddle} (${found.name ?? bidder})` : bidder;
+  return found?.paddle ? `paddle ${found.paddle} (${nameOrId(found)})` : bidder;
 }

@@ -1,5 +1,7 @@
 // Refusals are worded for programs. This rewords them for someone who is filling in a form.
 
+import { Money } from "./money.js";
+
 /** The interface's fields, as the forms call them. @type {Record<string, string>} */
 const FIELDS = {
   bidding_opens_at: "the opening of bidding",
@@ -34,11 +36,15 @@ const FIELDS = {
 /** A field begins a refusal, or follows the id that it is about. */
 const FIELD = /^((?:"[^"]*": )?)([a-z][\w.[\]]*)(?= )/;
 const RANGE = /must be (?:a whole number )?from (\d+) to (\d+)/;
+/** What is quoted was typed by someone, and is left alone. */
+const QUOTE_OR_AMOUNT = /"[^"]*"|(?<=^| )(\d+)(?:\.(\d+))? ([A-Z]{3})\b/g;
 
 /** @type {[RegExp, string][]} */
 const PHRASES = [
   [/^this gateway has lost its lease.*/, "this may or may not have been done; try again"],
   [/^this gateway has lost most of its leases.*/, "this gateway is out of touch; try again"],
+  [/^the ledgers have no quorum/, "the saleroom is not answering"],
+  [/; to leave less, cancel that first$/, "; to leave the same or less, cancel that first"],
   [/; retry with the same key$/, "; try again"],
   [/ \((same_goods|edits)\)/g, ""],
 ];
@@ -55,12 +61,31 @@ function range(field, least, most) {
   return `must be from ${least} to ${most}`;
 }
 
+/**
+ * Writes "1400.00 GBP" as the page's other amounts are written.
+ * @param {string} text
+ */
+function withSigns(text) {
+  return text.replace(QUOTE_OR_AMOUNT, (all, figure, fraction = "", currency) => {
+    if (!figure || !Intl.supportedValuesOf("currency").includes(currency)) return all;
+    const money = new Money({
+      currency,
+      minor_digits: fraction.length,
+      premium: [],
+      tax_bps: 0,
+      tax_codes: [],
+    });
+    const minor = Number(figure + fraction);
+    return Number.isSafeInteger(minor) ? money.short(minor) : all;
+  });
+}
+
 /** @param {string} detail */
 export function inPlainWords(detail) {
   const field = FIELD.exec(detail)?.[2].replace(/\[\d+\]/, "") ?? "";
   const named = Object.hasOwn(FIELDS, field) ? detail.replace(FIELD, `$1${FIELDS[field]}`) : detail;
   return PHRASES.reduce(
     (text, [phrase, plain]) => text.replace(phrase, plain),
-    named.replace(RANGE, (_, least, most) => range(field, Number(least), Number(most))),
+    withSigns(named).replace(RANGE, (_, least, most) => range(field, Number(least), Number(most))),
   );
 }

@@ -35,6 +35,14 @@ export function channel(state, entry) {
 }
 
 /**
+ * A bidder's name, or else their id. A platform's bidder has an id that only programs should read.
+ * @param {{name?: string | null, bidder: string}} who
+ */
+export function nameOrId({ name, bidder }) {
+  return name ?? bidder.replace(/^platform:([^:]+):(paddle|buyer):/, "$1 $2 ");
+}
+
+/**
  * Rounded up, so that it reads 0:00 only when the time is up.
  * @param {number} millis
  */

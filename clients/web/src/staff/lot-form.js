@@ -1,4 +1,5 @@
 import { path, Problem } from "../client/http.js";
+import { LOT_ORDER } from "../common/catalogue.js";
 import { ask, field, h, select } from "../common/dom.js";
 import { basedOn, doubtGuard, newestRevision, unlessChanged } from "../common/revisions.js";
 
@@ -180,10 +181,28 @@ export function editLot(desk, lot) {
   });
 }
 
+/**
+ * The sale's first open lot, if a later number would close before it.
+ * @param {Desk} desk
+ * @param {string} lot
+ * @param {string} end as the form gives it
+ * @returns {Promise<LotEntry | undefined>}
+ */
+async function overtaken({ http, api, sale: { time_zone: timeZone } }, lot, end) {
+  const [first] = (await http.get(`${api}/lots?closed=false&limit=1`)).lots;
+  if (!first || LOT_ORDER.compare(first.lot, lot) > 0) return undefined;
+  // Swedes write times as the form does. Both are then read in one zone.
+  const firstEnd = timeZone
+    ? new Date(first.ends_at).toLocaleString("sv", { timeZone }).replace(" ", "T")
+    : first.ends_at;
+  return Date.parse(end) < Date.parse(firstEnd) ? first : undefined;
+}
+
 /** @param {Desk} desk */
 export function addLot(desk) {
   const { fields, changes } = entryForm(desk, {});
   const number = h("input", { required: true });
+  let warnedOf = "";
   ask("Add a lot", [field("Lot number", number), fields], "Save lot", async () => {
     const target = desk.api + path`/lots/${number.value.trim()}`;
     const revision = await newestRevision(desk);
@@ -191,7 +210,16 @@ export function addLot(desk) {
       if (!(error instanceof Problem && error.status === 404)) throw error;
     });
     if (taken) throw new Error(`The sale already has that number, for "${taken.title}"`);
-    await desk.http.write("PUT", basedOn(target, revision), changes());
+    const spec = changes();
+    const end = /** @type {string | undefined} */ (spec.ends_at);
+    const first = end && end !== warnedOf && (await overtaken(desk, number.value.trim(), end));
+    if (first) {
+      warnedOf = end;
+      throw new Error(
+        `Not saved yet. It would close before lot ${first.lot}. Save again to go ahead`,
+      );
+    }
+    await desk.http.write("PUT", basedOn(target, revision), spec);
     await desk.redraw();
   });
 }

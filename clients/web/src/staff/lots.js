@@ -1,7 +1,7 @@
 import { path } from "../client/http.js";
 import { badge, form, h, table } from "../common/dom.js";
 import { amountCells, amountHeadings, debt } from "../common/invoice.js";
-import { headline, outcome, when } from "../common/words.js";
+import { headline, nameOrId, outcome, when } from "../common/words.js";
 import { addLot } from "./lot-form.js";
 import { aliases, searchable, tiles } from "./parts.js";
 
@@ -70,7 +70,11 @@ export async function resultsView(desk) {
     const owed = debt(lot);
     const amounts = owed?.buyer ? amountCells(owed, money) : amountHeadings(sale).map(() => "–");
     const buyer = owed?.buyer && [
-      h("a", { href: desk.home + path`/invoices/${owed.buyer}` }, name ?? owed.buyer),
+      h(
+        "a",
+        { href: desk.home + path`/invoices/${owed.buyer}` },
+        nameOrId({ name, bidder: owed.buyer }),
+      ),
       aliases({ bidder: owed.buyer, name, paddle }),
     ];
     return [...naming(desk, lot), buyer, ...amounts, settlement && badge(settlement.status)];
