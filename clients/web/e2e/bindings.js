@@ -178,7 +178,10 @@ export const BINDINGS = {
   },
 
   async "K puts back a lot that was opened by mistake, and N opens it in its turn"(world) {
-    const { clerk, type, look, entry, bidUpTo, rostrum } = await atTheRostrum(world, "put-back");
+    const { clerk, type, look, entry, bidUpTo, rostrum, answered } = await atTheRostrum(
+      world,
+      "put-back",
+    );
     await bidUpTo("bob", 3, 300);
     await type("p\ng3\n");
     await sees(clerk, ".block header", /^Lot 3 .*On the block/);
@@ -188,6 +191,7 @@ export const BINDINGS = {
     await look();
     await type("g2\n");
     await sees(clerk, ".block header", /^Lot 2 .*On the block/);
+    await answered();
     await type("p\nn");
     await sees(clerk, ".block header", /^Lot 3 .*On the block/);
     assert.equal((await entry(3)).leader, "bob");

@@ -1,6 +1,7 @@
 import assert from "node:assert/strict";
 import { fits, press, sees } from "./browser.js";
 import { liveSale } from "./live-sale.js";
+import { until } from "./timing.js";
 
 /** @import { World } from "./pages.test.js" */
 
@@ -13,6 +14,8 @@ export const PLATFORMS = {
     await desk.goto(`${gateways[0]}/staff#token=${staff.token}`);
     await sees(desk, "h2", "Sales");
     await desk.evaluate(() => (location.hash = "/sales/mart/terms"));
+    // The list's form for a new sale has that button too.
+    await sees(desk, "button", "Save terms");
     await press(desk, "Add a platform");
     await desk.getByLabel("Platform", { exact: true }).last().fill("The Mart");
     for (const text of ["mart", "5000", "5999"]) {
@@ -69,7 +72,7 @@ export const PLATFORMS = {
     await desk.getByRole("dialog").getByRole("button", { name: "Revoke" }).click();
     await sees(desk, "dialog", "They stop working");
     await desk.keyboard.press("Escape");
-    while ((await relay(22_000)) !== 401) await desk.waitForTimeout(100);
+    await until(async () => (await relay(22_000)) === 401);
   },
 
   async "a client's either/or bids take turns in a timed sale, until staff end the group"(world) {

@@ -1,5 +1,4 @@
 import assert from "node:assert/strict";
-import { setTimeout as sleep } from "node:timers/promises";
 import { sees } from "./browser.js";
 import { liveSale, START_MS } from "./live-sale.js";
 import { atTheRostrum, dialogGone } from "./rostrum.js";
@@ -71,7 +70,8 @@ export const UNSEEN = {
     world,
   ) {
     const { clerk, release } = await loading(world, "slow-rest", /lots\?.*after=[^&]/, 1500);
-    await sleep(PAST_FIRST_CONTACT_MS);
+    // The page's own timers fire in order, however slow the machine is.
+    await clerk.evaluate(`new Promise((done) => setTimeout(done, ${PAST_FIRST_CONTACT_MS}))`);
     await release();
     await sees(clerk, ".block h2", "Jug 1");
   },
@@ -178,6 +178,7 @@ export const UNSEEN = {
     await type("\n");
     await dialogGone(clerk);
     assert.equal((await entry("1-R")).price, 32_000);
+    await sees(clerk, ".ask", "£340");
     await look();
     await type("450a\t12b");
     await sees(clerk, ".leader", "Paddle 12");
