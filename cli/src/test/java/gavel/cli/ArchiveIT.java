@@ -140,8 +140,7 @@ class ArchiveIT {
     Path dir = temp.resolve("cluster");
     Run.smallCluster(dir, "--ledgers=1");
     awaitStatus(dir, "\"restorable\":true,\"lag_ms\":0");
-    String status = gavel("status", "--json", "--dir", dir).out();
-    String original = JsonMapper.shared().readTree(status).get("cluster_id").asString();
+    String original = clusterId(dir);
     Path backup = temp.resolve("backup");
     gavel("backup", backup, "--dir", dir).succeeded();
     String archive = "--archive=" + dir.resolve("archive");
@@ -153,6 +152,36 @@ class ArchiveIT {
     gavel("up", "--dir", dir, "--detach").succeeded();
     awaitStatus(dir, "\"restorable\":true,\"lag_ms\":0");
     assertThat(epochOfRestore(dir, archive, "--cluster", original)).isGreaterThan(second);
+  }
+
+  @Test
+  void theCheckKeepsALostClustersFolderUntilEveryShardHasArchivedAnew() throws Exception {
+    Path dir = temp.resolve("cluster");
+    Path archive = dir.resolve("archive");
+    Object[] check = {"restore", "--archive", archive, "--check", "--dir", dir};
+    Run.smallCluster(dir, "--ledgers=1");
+    awaitStatus(dir, "\"restorable\":true,\"lag_ms\":0");
+    String keep = "Keep the folders [%s/]".formatted(clusterId(dir));
+
+    epochOfRestore(dir, "--archive", archive);
+    assertThat(gavel(check).succeeded()).contains(keep);
+
+    gavel("up", "--dir", dir, "--detach").succeeded();
+    Path runs = archive.resolve(clusterId(dir)).resolve("runs");
+    awaitStatus(dir, "\"restorable\":true,\"lag_ms\":0");
+    assertThat(gavel(check).succeeded()).contains("No past sale needs");
+
+    // As if the last shard's first snapshot were still under way.
+    Run.discardCluster(dir);
+    try (var shards = Files.list(runs)) {
+      Files.move(shards.max(Path::compareTo).orElseThrow(), temp.resolve("unwritten"));
+    }
+    assertThat(gavel(check).succeeded()).contains(keep);
+  }
+
+  private static String clusterId(Path dir) throws Exception {
+    String status = gavel("status", "--json", "--dir", dir).out();
+    return JsonMapper.shared().readTree(status).get("cluster_id").asString();
   }
 
   private long epochOfRestore(Path dir, Object... source) throws Exception {

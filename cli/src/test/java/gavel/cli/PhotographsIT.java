@@ -61,11 +61,14 @@ class PhotographsIT {
 
     // A gateway keeps what it has served, so each step asks for another size.
     lose(folder.photographsDir());
+    Files.createDirectory(folder.photographsDir());
+    Run empty = gavel("backup", temp.resolve("empty"), "--dir", dir);
+    assertThat(empty.status()).isEqualTo(3);
+    assertThat(empty.err()).contains("lacks photographs of the sales [spring]");
     assertThat(isServed(large)).isTrue();
 
     lose(dir.resolve("archive/photographs"));
     assertThat(check(dir)).contains("photographs of the sales [spring]");
-    Files.createDirectory(folder.photographsDir());
     String medium = large.replace("large", "medium");
     assertThat(isServed(medium)).isFalse();
     gavel("restore", backup, "--photographs", folder.photographsDir(), "--dir", dir).succeeded();
@@ -85,8 +88,11 @@ class PhotographsIT {
   }
 
   private static String check(Path dir) throws Exception {
-    return gavel("restore", "--archive", dir.resolve("archive"), "--check", "--dir", dir)
-        .succeeded();
+    Run run = gavel("restore", "--archive", dir.resolve("archive"), "--check", "--dir", dir);
+    assertThat(run.status())
+        .as("%s", run)
+        .isEqualTo(run.out().contains("has every photograph") ? 0 : 3);
+    return run.out();
   }
 
   private static Path onlyFile(Path folder, String ending) throws IOException {

@@ -124,7 +124,7 @@ final class ArchiveJudgement {
                 .formatted(holdings.missing(), abridged(holdings.missingSales())));
   }
 
-  private static String abridged(List<String> names) {
+  static String abridged(List<String> names) {
     int most = 20;
     return names.size() <= most
         ? names.toString()
@@ -144,13 +144,6 @@ final class ArchiveJudgement {
                   + " --mend-from' and then 'gavel vouch --bookings', or give them up.")
               .formatted(abridged(List.copyOf(packs.lostSales()))));
     }
-    if (options.check) {
-      lines.add(
-          packs.otherFolders().isEmpty()
-              ? "No past sale needs the folder of another cluster or secret."
-              : "Keep the folders %s, which have the only sound copy of some past sales."
-                  .formatted(packs.otherFolders()));
-    }
     if (isUncompared() && options.check) {
       lines.add(
           "The archive was not compared with the books, since %s. A restore from it needs --whole-archive or --bookings."
@@ -159,18 +152,23 @@ final class ArchiveJudgement {
     return lines;
   }
 
-  /**
-   * For a check. A lack fails nothing, since a restore needs no photograph, and staff can type the
-   * address of one that never was.
-   */
-  String remarkOnPhotographs(ObjectStore plain) throws IOException {
+  /** For a check: which folders of the archive must stay, besides that of the running cluster. */
+  String remarkOnFolders(String cluster, boolean sealed) throws IOException {
+    var folders = new TreeSet<>(trial().packs().otherFolders());
+    // A restored shard with no snapshot of its own is read from the lost cluster's folder.
+    holdings.sources().values().stream()
+        .map(RestorePlan.Source::getCluster)
+        .filter(it -> sealed || !it.equals(cluster))
+        .forEach(it -> folders.add(it + "/"));
+    return folders.isEmpty()
+        ? "No past sale needs the folder of another cluster or secret."
+        : "Keep the folders %s, which have the only sound copy of some sales.".formatted(folders);
+  }
+
+  /** For a check: the sales of which the archive lacks a whole copy of some photograph. */
+  List<String> salesThatLackPhotographs(ObjectStore plain) throws IOException {
     trial();
-    List<String> sales = photographs.salesThatLackSome(plain);
-    return sales.isEmpty()
-        ? "The archive has every photograph that a lot names."
-        : ("The archive lacks a whole copy of some photographs of the sales %s. Delete any broken"
-                + " file under photographs/ there, and restart a gateway that has --archive.")
-            .formatted(abridged(sales));
+    return photographs.salesThatLackSome(plain);
   }
 
   /** Loads every shard as a restore would, and keeps none. */

@@ -76,13 +76,14 @@ final class ArchiveRestore {
     until = options.until == null ? 0 : Math.max(1, options.until.toInstant().toEpochMilli());
   }
 
-  void run() throws IOException, InterruptedException {
+  /** Returns the exit status. */
+  int run() throws IOException, InterruptedException {
     try {
       if (options.check) {
-        check(latest());
-      } else {
-        restore(latest());
+        return check(latest());
       }
+      restore(latest());
+      return 0;
     } catch (ObjectStore.DamagedException e) {
       throw new CommandFailure(
           "the archive cannot be restored: %s. Put that object back from a copy, or restore to a time before it with --until"
@@ -115,7 +116,7 @@ final class ArchiveRestore {
         : ReceiversWord.ask(options, secrets);
   }
 
-  private void check(String cluster) throws IOException {
+  private int check(String cluster) throws IOException {
     ReceiversWord word = askReceiver();
     var judgement = new ArchiveJudgement(options, store, edition(), holdings(cluster), word);
     judgement.requireAccepted();
@@ -124,14 +125,23 @@ final class ArchiveRestore {
     }
     ArchiveJudgement.Trial trial = judgement.trial();
     judgement.remarks().forEach(out::println);
-    out.println(judgement.remarkOnPhotographs(Stores.openPlain(url)));
+    out.println(judgement.remarkOnFolders(cluster, lineage.isSealed(cluster)));
+    List<String> lacking = judgement.salesThatLackPhotographs(Stores.openPlain(url));
+    out.println(
+        lacking.isEmpty()
+            ? "The archive has every photograph that a lot names."
+            : ("The archive lacks a whole copy of some photographs of the sales %s. Delete any broken"
+                    + " file under photographs/ there, and restart the gateways with this --archive.")
+                .formatted(ArchiveJudgement.abridged(lacking)));
     out.printf(
-        "Cluster %s can be restored, %s. Shards: %d, sales: %d, last entry: %s.%n",
+        "Cluster %s can be restored, %s%s. Shards: %d, sales: %d, last entry: %s.%n",
         cluster,
         judgement.needsBookings() ? "with the bookings" : "with no bookings",
+        lacking.isEmpty() ? "" : ", but without those photographs",
         trial.shards(),
         trial.settledLots().size(),
         Instant.ofEpochMilli(trial.lastStamp()));
+    return lacking.isEmpty() ? 0 : PhotographCheck.LACKS_SOME;
   }
 
   private void restore(String cluster) throws IOException, InterruptedException {

@@ -2,12 +2,17 @@ package gavel.cli.operator;
 
 import gavel.cli.CommandFailure;
 import gavel.gateway.photographs.PhotographNames;
+import gavel.ledger.disk.Workspace;
+import gavel.ledger.restore.Restore;
 import gavel.ports.ObjectStore;
 import gavel.protocol.directory.BackupPart;
+import gavel.storage.ScratchDatabase;
 import gavel.storage.archive.Stores;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** Copies photographs into a backup, and out again. */
@@ -23,6 +28,30 @@ final class BackedUpPhotographs {
       out.write(BackupPart.newBuilder().setPhotograph(copy).build());
     }
     return names.size();
+  }
+
+  /** Reads a backup, and returns the sales whose lots name a photograph that it lacks. */
+  static List<String> salesThatLackSome(BackupReader backup) throws IOException {
+    var check = new PhotographCheck();
+    Set<String> files = new HashSet<>();
+    try (var scratch = new ScratchDatabase()) {
+      Workspace workspace = scratch.workspaces().open();
+      var shards = new Restore("", "", workspace.keyspaces());
+      backup.read(
+          part -> {
+            if (part.hasPhotograph()) {
+              files.add(part.getPhotograph().getName());
+            } else if (part.hasPairs()) {
+              shards.load(part.getPairs());
+              workspace.breathe();
+              if (part.getPairs().getLast()) {
+                workspace.await(workspace.keyspaces()::makeDurable);
+                shards.readImagesAndDiscard(part.getPairs().getShard(), check::add);
+              }
+            }
+          });
+    }
+    return check.salesThatLackSome(files);
   }
 
   /** Adds those that the store lacks. The backup must have been read once, which proves it. */

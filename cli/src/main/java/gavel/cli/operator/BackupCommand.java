@@ -91,7 +91,25 @@ public final class BackupCommand implements Callable<Integer> {
                 ? "It has no photographs. To copy them too, give --photographs."
                 : "Files of photographs: " + written.photographs + ".",
             BackupDigest.describe(written.digest));
-    return 0;
+    return photographs == null ? 0 : checkPhotographs(written.photographs);
+  }
+
+  /**
+   * Only an empty store changes the exit status. Staff can type the address of a photograph that
+   * never was, and one house must not fail everybody's backups.
+   */
+  private int checkPhotographs(int files) throws IOException {
+    List<String> sales =
+        BackedUpPhotographs.salesThatLackSome(new BackupReader(file, target, null));
+    if (sales.isEmpty()) {
+      return 0;
+    }
+    spec.commandLine()
+        .getErr()
+        .printf(
+            "The backup lacks photographs of the sales %s, since %s does. Restart a gateway, which refills it from the archive, and back up again.%n",
+            ArchiveJudgement.abridged(sales), photographs);
+    return files == 0 ? PhotographCheck.LACKS_SOME : 0;
   }
 
   /** The directory comes last, so that it names every sale that a shard's copy holds. */

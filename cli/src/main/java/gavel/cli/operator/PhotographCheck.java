@@ -2,6 +2,7 @@ package gavel.cli.operator;
 
 import gavel.gateway.photographs.ArchivedPhotographs;
 import gavel.gateway.photographs.Images;
+import gavel.gateway.photographs.PhotographNames;
 import gavel.ports.Background;
 import gavel.ports.ObjectStore;
 import gavel.storage.archive.SideBySide;
@@ -12,8 +13,14 @@ import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Gatherers;
 
-/** Reads the archive's copy of every photograph that a lot names. */
+/** Looks in the archive or a backup for every photograph that a lot names. */
 final class PhotographCheck {
+  /**
+   * The exit status if only photographs are lacking. Staff can type the address of one that never
+   * was, and that must not hide a failure of the rest.
+   */
+  static final int LACKS_SOME = 3;
+
   private static final int AT_ONCE = 16;
 
   private record Shown(String sale, String id) {}
@@ -23,6 +30,16 @@ final class PhotographCheck {
   /** For any thread. */
   void add(String sale, String image) {
     Images.idOf(image).ifPresent(id -> shown.add(new Shown(sale, id)));
+  }
+
+  /** Those with a photograph of which some size is not among these files. */
+  List<String> salesThatLackSome(Set<String> files) {
+    return shown.stream()
+        .filter(it -> !files.containsAll(PhotographNames.ofEverySize(it.id())))
+        .map(Shown::sale)
+        .distinct()
+        .sorted()
+        .toList();
   }
 
   /** Those with a photograph that is missing or broken there. */

@@ -149,7 +149,7 @@ public final class RestoreCommand implements Callable<Integer> {
     if (photographs != null) {
       restorePhotographs(photographs);
     } else if (archive != null && file == null) {
-      new ArchiveRestore(this, archive).run();
+      return new ArchiveRestore(this, archive).run();
     } else if (archive != null || file == null) {
       throw new CommandFailure("give either a backup's FILE or --archive URL");
     } else if (check

@@ -4,10 +4,17 @@ import com.google.protobuf.ByteString;
 import gavel.gateway.json.Problem;
 import gavel.ports.ObjectStore;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -22,10 +29,20 @@ public final class ArchivedPhotographs implements ObjectStore {
   /** A gateway that has just started may have a crowd to let in first. */
   private static final Duration REST = Duration.ofMinutes(1);
 
+  /** How long a read waits for the store before it asks the archive too. */
+  private static final Duration STORES_TURN = Duration.ofMillis(500);
+
   private final ObjectStore store;
   private final ObjectStore archived;
+  private final Duration rest;
+  private final AtomicBoolean reconciling = new AtomicBoolean();
 
   public ArchivedPhotographs(ObjectStore store, ObjectStore archive) {
+    this(store, archive, REST);
+  }
+
+  ArchivedPhotographs(ObjectStore store, ObjectStore archive, Duration rest) {
+    this.rest = rest;
     this.store = store;
     archived = new Folder(archive);
   }
@@ -44,15 +61,36 @@ public final class ArchivedPhotographs implements ObjectStore {
 
   @Override
   public ByteString get(String name) throws IOException {
+    var fromStore = new FutureTask<>(() -> store.get(name));
+    Thread.ofPlatform().name("photograph").daemon().start(fromStore);
     try {
-      return store.get(name);
-    } catch (IOException failure) {
       try {
-        return archived.get(name);
-      } catch (DamagedException _) {
-        // Only the store can say that there is no such photograph.
-        throw failure;
+        return fromStore.get(STORES_TURN.toNanos(), TimeUnit.NANOSECONDS);
+      } catch (ExecutionException | TimeoutException failure) {
+        ByteString copy = archived.get(name);
+        if (failure.getCause() instanceof DamagedException && reconcileSoon()) {
+          log.atWarn().addKeyValue("name", name).log("the store lacks an archived photograph");
+        }
+        return copy;
       }
+    } catch (IOException inArchive) {
+      return lastWord(fromStore, inArchive);
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException();
+    }
+  }
+
+  /** Only the two together can say that there is no such photograph. */
+  private static ByteString lastWord(Future<ByteString> fromStore, IOException inArchive)
+      throws IOException {
+    try {
+      return fromStore.get();
+    } catch (ExecutionException e) {
+      throw e.getCause() instanceof DamagedException ? inArchive : new IOException(e.getCause());
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException();
     }
   }
 
@@ -105,16 +143,21 @@ public final class ArchivedPhotographs implements ObjectStore {
     return copied;
   }
 
-  /** Reconciles the two once, on a thread that tries until it can. */
-  public void reconcileSoon() {
-    Thread.ofPlatform().name("photographs").daemon().start(this::reconcileUntilDone);
+  /** Reconciles the two on a thread that tries until it can. Returns false if one is at it. */
+  public boolean reconcileSoon() {
+    boolean idle = reconciling.compareAndSet(false, true);
+    if (idle) {
+      Thread.ofPlatform().name("photographs").daemon().start(this::reconcileUntilDone);
+    }
+    return idle;
   }
 
   private void reconcileUntilDone() {
     while (true) {
       try {
-        Thread.sleep(REST);
+        Thread.sleep(rest);
         log.atInfo().addKeyValue("copied", reconcile()).log("the archive has every photograph");
+        reconciling.set(false);
         return;
       } catch (IOException e) {
         log.atWarn()

@@ -3,6 +3,7 @@ package gavel.gateway.photographs;
 import gavel.ports.ObjectStore;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.regex.Pattern;
 
@@ -15,6 +16,10 @@ public final class PhotographNames {
 
   static String of(String id, Size size) {
     return id.substring(0, 2) + "/" + id + "-" + size.file();
+  }
+
+  public static List<String> ofEverySize(String id) {
+    return Arrays.stream(Size.values()).map(size -> of(id, size)).toList();
   }
 
   public static boolean isOne(String name) {

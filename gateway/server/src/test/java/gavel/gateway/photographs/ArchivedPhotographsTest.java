@@ -6,7 +6,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.protobuf.ByteString;
 import gavel.ports.ObjectStore.DamagedException;
 import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 class ArchivedPhotographsTest {
   private static final String VASE = PhotographNames.of("0a".repeat(32), Size.LARGE);
@@ -37,6 +41,37 @@ class ArchivedPhotographsTest {
     store.down = true;
     assertThat(both.get(VASE)).isEqualTo(JPEG);
     assertThatThrownBy(() -> both.get(RING)).isNotInstanceOf(DamagedException.class);
+  }
+
+  @Test
+  @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void aHungStoreDoesNotHideTheArchivesCopy() throws IOException {
+    both.create(VASE, JPEG);
+    store.thaw = new CompletableFuture<>();
+    assertThat(both.get(VASE)).isEqualTo(JPEG);
+    store.thaw.complete(true);
+  }
+
+  @Test
+  void aSlowStoreStillServesWhatTheArchiveLacks() throws IOException {
+    store.create(VASE, JPEG);
+    store.thaw = new CompletableFuture<Boolean>().completeOnTimeout(true, 1, TimeUnit.SECONDS);
+    assertThat(both.get(VASE)).isEqualTo(JPEG);
+  }
+
+  @Test
+  @Timeout(60)
+  void aReadThatFindsTheStoreEmptiedRefillsIt() throws Exception {
+    var eager = new ArchivedPhotographs(store, archive, Duration.ZERO);
+    eager.create(VASE, JPEG);
+    eager.create(RING, JPEG);
+    for (int loss = 0; loss < 2; loss++) {
+      store.objects.clear();
+      while (!store.objects.containsKey(RING)) {
+        assertThat(eager.get(VASE)).isEqualTo(JPEG);
+        Thread.sleep(10);
+      }
+    }
   }
 
   @Test

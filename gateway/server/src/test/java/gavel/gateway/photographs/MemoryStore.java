@@ -5,13 +5,17 @@ import gavel.ports.ObjectStore;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
 
 /** A store of photographs that a test can empty or break. */
 public final class MemoryStore implements ObjectStore {
-  public final Map<String, ByteString> objects = new TreeMap<>();
+  public final Map<String, ByteString> objects = new ConcurrentSkipListMap<>();
   public boolean full;
   boolean down;
+
+  /** Reads hang until this is done. */
+  CompletableFuture<Boolean> thaw = CompletableFuture.completedFuture(true);
 
   /** What was left when it was empty. */
   public long scarceRoom = Long.MAX_VALUE;
@@ -31,6 +35,7 @@ public final class MemoryStore implements ObjectStore {
 
   @Override
   public ByteString get(String name) throws IOException {
+    thaw.join();
     ByteString content = objects.get(name);
     if (down) {
       throw new IOException("the store is down");

@@ -48,6 +48,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 
 /**
@@ -102,6 +103,14 @@ public final class Restore {
         keyspace.put(key, value);
       }
     }
+  }
+
+  /** Instead of the other steps: gives each image of a loaded shard's lots, with its sale. */
+  public void readImagesAndDiscard(int shard, BiConsumer<String, String> each) {
+    Keyspace keyspace = Objects.requireNonNull(loaded.remove(shard));
+    listings(Applications.offline(shard, keyspace, cache)).forEachImage(each);
+    keyspaces.discard(keyspace);
+    keyspaces.discardPacks(shard);
   }
 
   /** Takes a shard's whole state, which is in the database already. */
