@@ -39,7 +39,7 @@ gateways and receivers then delete. So single revocations can simply stop at 10,
 
 **What went wrong.** While its ledgers were still of 0.6.0, a new gateway answered a revocation of everyone with `outcome_unknown`, although it had sent nothing. The route took every failure for that. `RollingUpgradeIT` showed it, and the answer is now `upgrading`.
 
-**What is left.** A superseded revocation's key is forgotten, so a retry with a new token revokes afresh. A revoked bidder whose provider sends no `iat` is let in again. The sender of a
+**What is left.** A superseded revocation's key was forgotten, [until later](late-retry-revoked-afresh.md). A revoked bidder whose provider sends no `iat` is let in again. The sender of a
 revocation of everyone needs a new token to retry after a 503. A house that controls its provider can make the gateways that it calls remember tokens dated over a day ahead, beyond the cap.
 
 Three ways to keep that bidder out were weighed later, and none is whole. The directory cannot tell whose provider sends no `iat`, so it would have to keep every bidder's revocation, which undoes the cap.

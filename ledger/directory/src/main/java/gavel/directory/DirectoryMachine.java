@@ -359,9 +359,13 @@ public final class DirectoryMachine implements StateMachine {
 
   private void revoke(Revocation asked, long stamp) {
     Revocation dated = records.revocations().dated(asked, stamp);
-    if (dated != null) {
-      records.write(Fact.newBuilder().setRevocation(dated));
+    if (dated == null) {
+      return;
     }
+    if (dated.getEveryone() && records.rules().keepsSupersededKeys()) {
+      dated = records.revocations().withSupersededKeys(dated);
+    }
+    records.write(Fact.newBuilder().setRevocation(dated));
   }
 
   private void changeHouse(HouseChange asked, long stamp) {

@@ -69,6 +69,11 @@ record DirectoryRules(int format) {
     return format >= 7;
   }
 
+  /** A revocation of everyone keeps the keys of those that it supersedes. */
+  boolean keepsSupersededKeys() {
+    return format >= 7;
+  }
+
   /** A revocation of everyone can leave bidders' revocations in force. */
   boolean keepsRevokedBidders() {
     return format >= 7;

@@ -126,7 +126,9 @@ final class HouseRequests {
           Fact first = records.revocations().underKeyOf(asked);
           return first == null
               ? ControlAnswers.unavailable("the revocation is not in this copy yet")
-              : Answer.newBuilder().setRevocation(first.getRevocation()).build();
+              : Answer.newBuilder()
+                  .setRevocation(first.getRevocation().toBuilder().clearSuperseded())
+                  .build();
         });
   }
 

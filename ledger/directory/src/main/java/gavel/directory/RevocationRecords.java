@@ -51,14 +51,25 @@ public final class RevocationRecords {
     this.store = store;
   }
 
-  /** What is recorded under a revocation's key, which may be of another person. */
+  /**
+   * What is recorded under a revocation's key, which may be of another person. One that has been
+   * superseded has the revision of the one that stands for it.
+   */
   @Nullable Fact underKeyOf(Revocation asked) {
     Fact fact = read(key(asked));
-    return fact != null
-            && fact.getRevocation().getBy().equals(asked.getBy())
-            && fact.getRevocation().getKey().equals(asked.getKey())
-        ? fact
-        : null;
+    if (fact != null
+        && fact.getRevocation().getBy().equals(asked.getBy())
+        && fact.getRevocation().getKey().equals(asked.getKey())) {
+      return fact;
+    }
+    Fact everyone = read(houseKey(asked.getHouse(), 0));
+    return everyone == null ? null : SupersededKeys.find(everyone, asked);
+  }
+
+  /** A revocation of everyone that is about to be stored, with the keys that it will delete. */
+  Revocation withSupersededKeys(Revocation everyone) {
+    return SupersededKeys.addTo(
+        everyone, supersededBy(everyone).stream().map(Fact::getRevocation).toList());
   }
 
   /**
@@ -142,17 +153,20 @@ public final class RevocationRecords {
       counts.computeIfPresent(new Room(revocation), (_, count) -> count + 1);
       return;
     }
-    List<Fact> superseded = new ArrayList<>();
-    scan(
-        revocation.getHouse(),
-        fact ->
-            !RevocationDates.isSuperseded(fact.getRevocation(), revocation)
-                || superseded.add(fact));
-    for (Fact fact : superseded) {
+    for (Fact fact : supersededBy(revocation)) {
       store.delete(key(fact.getRevocation()));
       unlist.accept(fact);
     }
     forgetCounts();
+  }
+
+  private List<Fact> supersededBy(Revocation everyone) {
+    List<Fact> superseded = new ArrayList<>();
+    scan(
+        everyone.getHouse(),
+        fact ->
+            !RevocationDates.isSuperseded(fact.getRevocation(), everyone) || superseded.add(fact));
+    return superseded;
   }
 
   void forgetCounts() {

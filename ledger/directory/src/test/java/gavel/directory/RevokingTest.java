@@ -19,7 +19,6 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 class RevokingTest {
@@ -39,6 +38,34 @@ class RevokingTest {
     assertThat(list(cluster, 0, true).getStatus()).isEqualTo(Answer.Status.UNAVAILABLE);
     assertThat(revocations(list(cluster, 0, false).getFacts())).containsExactly(first, second);
     assertThat(revocations(list(cluster, seen, false).getFacts())).containsExactly(second);
+  }
+
+  @Test
+  void aRetryAfterRevocationsOfEveryoneGetsItsFirstAnswer() {
+    ToyCluster cluster = cluster(Release.FORMAT);
+    Revocation first = revoke(cluster, alice("staff").setStaff(true)).getRevocation();
+    Revocation all = revoke(cluster, everyone("all")).getRevocation();
+    Revocation again = revoke(cluster, everyone("again")).getRevocation();
+    Facts before = list(cluster, 0, true).getFacts();
+
+    assertThat(revoke(cluster, alice("staff").setStaff(true)).getRevocation()).isEqualTo(first);
+    assertThat(revoke(cluster, everyone("all")).getRevocation()).isEqualTo(all);
+    assertThat(revoke(cluster, everyone("again")).getRevocation()).isEqualTo(again);
+    assertThat(revocations(list(cluster, 0, true).getFacts())).isEqualTo(revocations(before));
+    assertThat(revoke(cluster, alice("new").setStaff(true)).getRevocation().getAt())
+        .isGreaterThan(again.getAt());
+  }
+
+  @Test
+  void onlyTheNewestSupersededKeysAreKept() {
+    List<Revocation> deleted = new ArrayList<>();
+    for (int at = SupersededKeys.MOST + 1; at > 0; at--) {
+      deleted.add(alice("k" + at).setAt(at).build());
+    }
+    Revocation all = SupersededKeys.addTo(everyone("all").build(), deleted);
+    Fact fact = Fact.newBuilder().setRevocation(all).build();
+    assertThat(SupersededKeys.find(fact, alice("k1").build())).isNull();
+    assertThat(SupersededKeys.find(fact, alice("k2").build())).isNotNull();
   }
 
   @Test
@@ -355,17 +382,10 @@ class RevokingTest {
     return cluster.ask(0, Link.Role.GATEWAY, Ask.newBuilder().setListRevocations(news));
   }
 
+  /** As they are answered. */
   private static List<Revocation> revocations(Facts page) {
-    return page.getFactsList().stream().map(Fact::getRevocation).toList();
-  }
-
-  @Test
-  @Tag("known-limit")
-  void aRetryAfterARevocationOfEveryoneStillRevokesAfresh() {
-    ToyCluster cluster = cluster(Release.FORMAT);
-    Revocation first = revoke(cluster, alice("staff").setStaff(true)).getRevocation();
-    revoke(cluster, everyone("all"));
-    assertThat(revoke(cluster, alice("staff").setStaff(true)).getRevocation().getAt())
-        .isGreaterThan(first.getAt());
+    return page.getFactsList().stream()
+        .map(fact -> fact.getRevocation().toBuilder().clearSuperseded().build())
+        .toList();
   }
 }
