@@ -3,6 +3,7 @@ package gavel.auction.bidders;
 import gavel.auction.state.BidRequest;
 import gavel.auction.state.Sale;
 import gavel.auction.state.Shard;
+import gavel.protocol.Epoch;
 import gavel.protocol.auction.Command;
 
 /**
@@ -11,14 +12,17 @@ import gavel.protocol.auction.Command;
  *
  * @param readAt when a gateway read the bid
  * @param madeAt when it was made, by its sender's word. It is never after {@code readAt}.
- * @param edition the sale's, as the bidder saw it and less the shard's epoch, or {@link #UNNAMED}
+ * @param edition the sale's, as the bidder saw it and less its epoch, or {@link #UNNAMED}
+ * @param earlierEpoch the edition's, if the shard has left that with no loss, or else {@link #NONE}
  * @param maxTotal the most that its amount may come to, or 0
  */
-public record Consent(long readAt, long madeAt, long edition, long maxTotal) {
+public record Consent(long readAt, long madeAt, long edition, long earlierEpoch, long maxTotal) {
   private static final long UNNAMED = Long.MIN_VALUE;
+  private static final long NONE = -1;
 
   /** Of a bid in the room. */
-  public static final Consent PRESENT = new Consent(Long.MAX_VALUE, Long.MAX_VALUE, UNNAMED, 0);
+  public static final Consent PRESENT =
+      new Consent(Long.MAX_VALUE, Long.MAX_VALUE, UNNAMED, NONE, 0);
 
   public static Consent of(BidRequest bid, Shard shard) {
     long readAt = bid.readAt;
@@ -26,7 +30,11 @@ public record Consent(long readAt, long madeAt, long edition, long maxTotal) {
     long madeAt = bid.madeAt > 0 ? Math.min(bid.madeAt, byAge) : byAge;
     boolean named = bid.edition != BidRequest.NO_EDITION && shard.features().bindsBids();
     long edition = named ? bid.edition - shard.version(0) : UNNAMED;
-    return new Consent(readAt, madeAt, edition, bid.maxTotal);
+    if (named && edition < 0 && shard.hasLostNothingSince(Epoch.of(bid.edition))) {
+      long epoch = Epoch.of(bid.edition);
+      return new Consent(readAt, madeAt, bid.edition - Epoch.start(epoch), epoch, bid.maxTotal);
+    }
+    return new Consent(readAt, madeAt, edition, NONE, bid.maxTotal);
   }
 
   /** Of a bid that staff enter for a client. */
@@ -44,8 +52,12 @@ public record Consent(long readAt, long madeAt, long edition, long maxTotal) {
     return of(bid, shard);
   }
 
-  /** Whether it names an edition that the sale has not reached, or one of another epoch. */
+  /** Whether it names an edition that the sale has not reached, or one that may have been lost. */
   public boolean isOfUnknownEdition(Sale sale) {
+    if (earlierEpoch != NONE && earlierEpoch < sale.record().getCreatedEpoch()) {
+      // It is of a lost sale that had this id.
+      return true;
+    }
     return edition != UNNAMED && (edition < 0 || edition > sale.state.getEdition());
   }
 

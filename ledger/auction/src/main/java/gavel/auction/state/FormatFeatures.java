@@ -565,6 +565,11 @@ public record FormatFeatures(
     return format >= 7;
   }
 
+  /** A bid may name an edition of an earlier epoch, if its shard has not been recovered since. */
+  boolean keepsEditionsThroughEpochs() {
+    return format >= 7;
+  }
+
   /** The owner may log {@link Retirements}. */
   public boolean retiresSales() {
     return format >= 6;

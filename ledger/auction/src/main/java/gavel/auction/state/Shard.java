@@ -452,6 +452,13 @@ public final class Shard {
     return gap.getSalesFromOrDefault(sale, gap.getFrom());
   }
 
+  /** A healthy shard enters the directory's epoch too, and its editions then still stand. */
+  public boolean hasLostNothingSince(long epoch) {
+    return features().keepsEditionsThroughEpochs()
+        && epoch >= state.getRecovered()
+        && epoch <= state.getEpoch();
+  }
+
   private void pauseAll(SaleTimes from) {
     var restore = GapRecord.newBuilder().setFrom(from.shared()).setTo(now()).setRestore(true);
     restore.putAllSalesFrom(from.behind());

@@ -19,6 +19,7 @@ import gavel.auction.Formats;
 import gavel.auction.OwnerCommands;
 import gavel.auction.Saleroom;
 import gavel.auction.catalogue.ImportSteps;
+import gavel.protocol.Epoch;
 import gavel.protocol.auction.Command;
 import gavel.protocol.auction.Query;
 import gavel.protocol.auction.Refusal;
@@ -169,6 +170,27 @@ class ConsentTest {
     accepted(bid("1", restored));
     setPremium(30);
     assertThat(code(bid("2", restored))).isEqualTo("charges_changed");
+  }
+
+  @Test
+  void anEditionStandsWhenAHealthyShardEntersAnotherCellsEpoch() {
+    long seen = edition();
+    room.machine.apply(Epoch.start(2), room.now, List.of());
+    assertThat(Epoch.of(edition())).isEqualTo(2);
+    assertThat(code(bid("1", seen + 1))).isEqualTo("lot_changed");
+    accepted(bid("1", seen));
+    setPremium(30);
+    assertThat(code(bid("2", seen))).isEqualTo("charges_changed");
+  }
+
+  @Test
+  void anEditionOfALostSaleDoesNotStandForANewOneOfItsId() {
+    long lost = edition();
+    room = new Saleroom();
+    room.machine.apply(Epoch.start(2), room.now, List.of());
+    room.open(premium(10), lot("1"), lot("2"));
+    assertThat(edition()).isEqualTo(Epoch.start(2) + lost);
+    assertThat(code(bid("1", lost))).isEqualTo("lot_changed");
   }
 
   @Test
