@@ -178,7 +178,7 @@ export const UNSEEN = {
     await type("\n");
     await dialogGone(clerk);
     assert.equal((await entry("1-R")).price, 32_000);
-    await sees(clerk, ".ask", "£340");
+    await sees(clerk, ".ask", "£350");
     await look();
     await type("450a\t12b");
     await sees(clerk, ".leader", "Paddle 12");
