@@ -11,6 +11,6 @@
 **Wrong guess.** That was not the only cause, though the scripted owner's test then passed. In the simulator one hand-over in three still renewed the time.
 A new owner presumes that there was no way in if ends had not become final for 1.5 s, and a jam holds them for up to 5 s. It still gives that time back, but counts a fault only if it has itself seen no way in.
 
-**Cost.** At most one more table in the log for each fault that a jam follows.
+**Cost.** At most one more table in the log for each fault that a jam follows, and [since then](next-owner-forgot-a-fault.md) for each fault.
 
 **Tests.** `DoorsTest.theNextOwnerHasOnlyTheRestOfTheFaultsTime` and `JammedDoorsTest.plannedChangesOfOwnerDoNotRenewTheTimeForAFaultsCrowd`.

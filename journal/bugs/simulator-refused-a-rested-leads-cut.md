@@ -18,3 +18,5 @@ Seed 1000001278 failed as `LINKED_LOTS`. A timely bid was applied 189 ms after i
 The check took the bid's date for its place in the log. It now passes over only a bid that is dated so, beside a lot that staff closed no later than the bid's next event. That the void came first is inferred from the two histories.
 
 A second reader agreed that the rules were right in the last two cases too, and that neither check is as strict as it could be. The platform's should require the offering that was last at the time. The group's should compare the two events' places in the house's log.
+
+All three have since been [made strict](../stricter-checks-of-0.8.0.md#the-simulator), by reading the sale's log.
