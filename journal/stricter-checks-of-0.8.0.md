@@ -37,7 +37,7 @@ Every change to a test or drill since `eb83305c` that took out a line was read.
 | `LostCellTest` | Its old case waits for the archive first. The new one, with commits that were given up, never used the sale again | It resumes, bids and settles |
 | The twin | The first reading had restored all but one check, and skipped a leader's shown maximum on any lot where a "plus one" had stepped | That must be within the one step. Comparing after every entry, and retrying every command, is still done in an eighth of the evenings, or 204 sales |
 | `MovedClocksTest` | As strict. One case has no crowd, since a crowd now defers far ends, which two new cases test | It shares `JoinedPage` with `TouchTest` |
-| `InputSchedulerTest` | As strict. The old order was the bug, and a crowd's end is checked 1 s later because its handshakes now take 1 s. The pace of newcomers no longer counts the bytes of their hellos, which are read before the door | Unchanged |
+| `InputSchedulerTest` | As strict. The old order was the bug, and a crowd's end is checked 1 s later because its handshakes now take 1 s. The test of the newcomers' pace charges 250 µs for a handshake, where it read 250 bytes | Unchanged |
 | `ArchiveVouchTest` | Stricter: twelve wakings, a third with the store down. Its known limit now needs an operator's word, which is the fix | Unchanged |
 | `ServingQuorumTest`, `StandingsTest`, `WatermarksTest`, `BidRatesTest`, `ConnectionsTest` and the tests of files, notices and colours | Pins of open bugs became tests of their fixes, with exact results | Unchanged |
 | `LoggedAbsenceTest`, `unattended.py` | A vouch after a power cut now pauses, on purpose. The price is still checked | Unchanged |
@@ -76,7 +76,7 @@ The last comparison of format 5 had come before 0.7.0's last change of a rule. T
 
 | Builds | Held to | Logs | Commands | Differences |
 |---|---|---|---|---|
-| 0.7.0 and `a26d6502` | Format 6 | 4,740 | 824,915 | 0 |
+| 0.7.0 and `49bf1f6a` | Format 6 | 4,740 | 824,915 | 0 |
 | 0.6.0 and 0.7.0 | Format 5 | 4,556 | 729,755 | 1 |
 
 The one is the fuzzer's. It had set the top bit of a number's tenth byte, which protobuf's parser accepts and its skipping does not. So the command was not held back to format 5, and only 0.7.0 knew it. No encoder writes such a number.
