@@ -80,6 +80,9 @@ async function timeSearches(api, size) {
       times.push(await timed(() => search(api, filter)));
     console.log(`${new URLSearchParams(filter)}: ${at(times, 0.5)}, ${await search(api, filter)}`);
   }
+  const hasty = [];
+  while (hasty.length < 21) hasty.push(await timed(() => search(api, { search: "narwhal" })));
+  console.log(`search=narwhal with no rest: ${at(hasty, 0.5)}`);
 }
 
 /**
