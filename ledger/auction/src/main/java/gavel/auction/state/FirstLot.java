@@ -13,6 +13,10 @@ public final class FirstLot {
 
   public static void added(WorkingSet workingSet, Sale sale, Lot lot) {
     String current = sale.state.getCurrentLot();
+    if (workingSet.shard.features().keepsStandings()) {
+      // It is not in the store yet, and an import has not marked it, so no search would find it.
+      sale.changed(lot);
+    }
     if (wasEndedUnstarted(workingSet, sale)) {
       sale.state.clearFirstIsOrdered();
       current = "";

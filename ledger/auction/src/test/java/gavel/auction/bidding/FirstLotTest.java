@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import gavel.auction.OwnerCommands;
 import gavel.auction.Saleroom;
+import gavel.auction.catalogue.ImportSteps;
 import gavel.protocol.auction.EndSale;
 import gavel.protocol.auction.LotSpec;
 import gavel.protocol.auction.Reoffer;
@@ -54,6 +55,16 @@ class FirstLotTest {
     catalogue("1");
     assertThat(currentAfter(withdraw("1"))).isEqualTo("1");
     assertThat(currentAfter(add("2"))).isEqualTo("2");
+  }
+
+  @Test
+  void soDoesAnImportedOne() {
+    catalogue("1");
+    currentAfter(withdraw("1"));
+    var list = room.staff().setPutLots(Saleroom.list(lot("2").clearEndsAt()).setNameChanges(true));
+    ImportSteps.of(list.build(), 1).forEach(room::entry);
+    room.closeDue();
+    assertThat(currentAfter()).isEqualTo("2");
   }
 
   @Test

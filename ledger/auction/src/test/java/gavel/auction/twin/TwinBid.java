@@ -14,6 +14,7 @@ final class TwinBid {
   boolean exact;
   boolean override;
   boolean lowered;
+  boolean mayStep = true;
   long plusOneAt;
   String eitherOr = "";
 

@@ -155,7 +155,7 @@ final class TwinBidding {
     bid.askMet = sale.ask(lot);
     bid.priceMet = lot.price;
     bid.byLeader = lot.isLedBy(bid.bidder);
-    bid.stepped = bid.amount == lot.maximum && steps(lot, bid);
+    bid.stepped = bid.mayStep && bid.amount == lot.maximum && steps(lot, bid);
     long amount = bid.stepped ? plusOne(lot, bid.amount) : bid.amount;
     if (bid.stepped
         && lot.plusOneAt == lot.maximum

@@ -193,7 +193,11 @@ final class TwinCorrections {
         bid.buyerClass = "";
         bid.byPlatform = Twin.isPlatforms(right);
       }
+      // Only the corrected bidder's ties are decided again, and a raise undoes no extra increment.
+      bid.mayStep = was.equals(wrong) || lot.isLedBy(right);
+      bid.amount = lot.isLedBy(bid.bidder) ? Math.max(bid.amount, lot.maximum) : bid.amount;
       sale.bidding.place(lot, bid);
+      bid.amount = was.amount;
       if (lot.price < was.priceAfter) {
         if (lot.price == bid.priceMet) {
           TwinBidding.count(lot);
