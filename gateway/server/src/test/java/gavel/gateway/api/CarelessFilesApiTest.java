@@ -16,6 +16,13 @@ class CarelessFilesApiTest extends PlatformSaleFixture {
   private static final String EVE = "/bidders/platform:mart:buyer:";
 
   @Test
+  void theBookShowsTheGroupOfABidThatAFileRaisedWithoutNamingIt() {
+    file(BIDS, "Lot,Bidder,Amount,Either/Or\n1,ada,200,chairs\n2,ada,200,chairs").is(200);
+    file(BIDS, "Lot,Bidder,Amount,Either/Or\n1,ada,300,").is(200, "accepted=1");
+    read("/book").is(200, "book/0/maximum=30000", "book/0/either_or=chairs");
+  }
+
+  @Test
   void resultsMayListTheRoomsLotsAndThoseThatDidNotSell() {
     sellToPlatform("1", 5017);
     sellToPlatform("2", 5018);

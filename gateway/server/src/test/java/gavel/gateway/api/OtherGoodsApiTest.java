@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -106,6 +107,24 @@ class OtherGoodsApiTest extends PlatformSaleFixture {
     file(CATALOGUE, header + "4,Chair,100,\n5,Chair,100,Pine").is(200);
     write("/lots/4/edit", "{'reserve':90000}").is(200);
     file(CATALOGUE, header + "4,Chair,100,Pine\n5,Lamp,100,Brass").is(422, "errors/0/cell=B2");
+  }
+
+  /** An open bug: it cannot be told from a fuller entry of the same goods. */
+  @Test
+  @Tag("known-limit")
+  void newGoodsWhoseTitleHasAllTheOldWordsStillGetTheReserve() {
+    write("/lots/1/edit", "{'reserve':90000}").is(200);
+    file(CATALOGUE, HEADER + "\n1,Vase stand,100").is(200);
+    read(ENTRY).is(200, "reserve=90000");
+  }
+
+  /** An open bug: the same bytes are right if they were written after the renumbering. */
+  @Test
+  @Tag("known-limit")
+  void bidsThatWereNeverImportedStillGoByTheNewNumbers() {
+    file(CATALOGUE, SHIFTED).is(200);
+    file(BIDS, "Lot,Bidder,Amount\n1,ada,300").is(200, "accepted=1");
+    read("/book").is(200, "book/0/title=Ring");
   }
 
   @Test

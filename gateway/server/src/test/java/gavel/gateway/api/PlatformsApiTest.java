@@ -67,6 +67,14 @@ class PlatformsApiTest extends ApiFixture {
     rostrum("'action':'confirm'").is(200);
   }
 
+  @Test
+  void aPlatformsReceiptsDoNotCountTheHousesCommissions() {
+    put(SALE + "/bidders/ada", admin, "{}").is(201);
+    relay(admin, "{'bidder':'ada','amount':11000,'kind':'max','source':'commission'}").is(201);
+    assertThat(relay(key, "{'amount':22000}").is(201).json().get("receipt").asString())
+        .endsWith("-p1");
+  }
+
   /** A recovery from the books leaves a buyer so, too. */
   @Test
   void aBuyerWithoutANameGetsTheNextFilesButKeepsIt() {

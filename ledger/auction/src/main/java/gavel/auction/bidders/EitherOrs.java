@@ -153,6 +153,15 @@ public final class EitherOrs {
             .orElse(-1);
   }
 
+  /** The name of the client's group that has this lot, or "". */
+  public String nameOfGroup(Sale sale, Lot lot, Bidder client) {
+    EitherOr group =
+        client.state.getEitherOrsCount() == 0
+            ? null
+            : groupOf(client, offerings.first(sale, lot).id());
+    return group == null ? "" : group.getName();
+  }
+
   /** The lot that has these goods now. */
   public Lot lastOffering(Sale sale, String goods) {
     return offerings.last(sale, workingSet.lot(sale, goods));

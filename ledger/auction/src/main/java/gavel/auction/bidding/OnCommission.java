@@ -99,15 +99,10 @@ public final class OnCommission {
               .setAsk(lot.ask(sale))
               .setEndsAt(event.getEndsAt()));
     }
-    sale.state.setClientReceipts(workingSet.shard.next(sale.state.getClientReceipts()));
+    long bidder = client == null ? 0 : client.state.getNumber();
     var receipt =
         Receipt.newBuilder()
-            .setReceipt(
-                sale.id
-                    + "-"
-                    + (client == null ? 0 : client.state.getNumber())
-                    + "-c"
-                    + sale.state.getClientReceipts())
+            .setReceipt(sale.id + "-" + bidder + "-" + nextSerial(sale, !platform.isEmpty()))
             .setSale(sale.id)
             .setLot(lot.id())
             .setKey(command.getKey())
@@ -119,6 +114,17 @@ public final class OnCommission {
             .setEndsAt(event.getEndsAt())
             .setAt(event.getAt());
     return Result.newBuilder().setReceipt(receipt).build();
+  }
+
+  /** Platforms' receipts are numbered apart, or they could count the house's commissions. */
+  private String nextSerial(Sale sale, boolean relayed) {
+    var state = sale.state;
+    if (relayed && workingSet.shard.features().keepsStandings()) {
+      state.setPlatformReceipts(workingSet.shard.next(state.getPlatformReceipts()));
+      return "p" + state.getPlatformReceipts();
+    }
+    state.setClientReceipts(workingSet.shard.next(state.getClientReceipts()));
+    return "c" + state.getClientReceipts();
   }
 
   /** A platform bids only with its own paddles. One that it leaves out is named at the hammer. */

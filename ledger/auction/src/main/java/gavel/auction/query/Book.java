@@ -1,6 +1,7 @@
 package gavel.auction.query;
 
 import com.google.protobuf.ByteString;
+import gavel.auction.bidders.EitherOrs;
 import gavel.auction.bidders.Eligibility;
 import gavel.auction.bidding.PlusOne;
 import gavel.auction.state.Access;
@@ -130,7 +131,7 @@ final class Book {
       Event best = sale.isTimed() ? null : leaderAtOpening(sale, lot, line.getMaximum());
       if (best != null) {
         describe(line.setMaximum(best.getAmount()), best);
-        return named(sale, line, best.getBidder());
+        return named(sale, lot, line, best.getBidder());
       }
     }
     // Bids from before format 4 are not linked, and finding one would read the whole history.
@@ -146,7 +147,7 @@ final class Book {
             return !move.getLeading() && move.getPreviousMove() != 0;
           });
     }
-    return named(sale, line, leader);
+    return named(sale, lot, line, leader);
   }
 
   /** The sealed bid that would take the lead from this maximum, or null. */
@@ -192,11 +193,14 @@ final class Book {
         .setPlusOne(bid.getPlusOneAt() == line.getMaximum());
   }
 
-  private BookLine named(Sale sale, BookLine.Builder line, String id) {
+  private BookLine named(Sale sale, Lot lot, BookLine.Builder line, String id) {
     if (!id.isEmpty()) {
       Bidder bidder = workingSet.bidder(sale, id);
       line.setPaddle(bidder.state.getPaddle()).setName(bidder.state.getName());
       line.getViewBuilder().setLeader(id);
+      if (line.getEitherOr().isEmpty()) {
+        line.setEitherOr(new EitherOrs(workingSet).nameOfGroup(sale, lot, bidder));
+      }
     }
     return line.build();
   }

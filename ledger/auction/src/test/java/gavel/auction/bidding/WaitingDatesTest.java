@@ -20,6 +20,7 @@ import gavel.protocol.auction.Reoffer;
 import gavel.protocol.auction.Withdraw;
 import gavel.protocol.disk.Batch;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -82,6 +83,16 @@ class WaitingDatesTest {
     open(lot("1").setReserve(pounds(900)).setEndsAt(end + endsAt));
     room.now = end + 150;
     assertThat(buyerOf("2")).isEqualTo(buyer);
+  }
+
+  /** An open bug: nobody is queued until that close is logged. */
+  @Test
+  @Tag("known-limit")
+  void thatBidStillLapsesIfALateOneIsRefusedBeforeTheClose() {
+    open(lot("1").setReserve(pounds(900)).setEndsAt(end - 300));
+    room.now = end + 150;
+    assertThat(code(room.max("ben", "2", 400))).isEqualTo("closed");
+    assertThat(buyerOf("2")).isEqualTo("cy");
   }
 
   @Test
