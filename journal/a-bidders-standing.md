@@ -40,6 +40,21 @@ It showed one thing that was left: correcting the paddle of a "plus one" whose l
 
 One false alarm looked grave: replicas whose bytes differed. The generator had sent a field of format 6 to a shard in format 5, which a real owner refuses.
 
+### Twenty thousand fresh seeds
+
+The twin missed two later bugs. It had no delayed commands, so [a stall](bugs/stall-lapsed-a-waiting-bid.md) could not show. It had copied the engine's [wrong test for a resting lot](bugs/strike-under-a-hand-dropped-resting-bids.md), and even with that corrected, 550 evenings never drew the case.
+Each evening now ends with both runs of commands, which moves no earlier draw. Put back, the first bug fails seed 13, and the second seed 141.
+
+It then ran 10,000 fresh seeds, and after the mends below, 10,000 more. It disagreed in four and in three. None had a wrong buyer or charge.
+
+| Seed | The disagreement | Verdict |
+|---|---|---|
+| 203092 | A live sale's first lot, after an import | [The engine's bug](bugs/screens-stayed-on-a-closed-lot.md), fixed |
+| 203112, 203693 | A "plus one", after a corrected paddle | The twin decided other bidders' ties again, and let a raise lower a maximum. Mended |
+| 200556, 301615 | A strike is refused, since a maximum "was lowered along with this raise" | That check runs only for sales from before format 6, which list no lowerings. It errs towards refusing, and names the remedy. Left |
+| 302244 | An unchanged save of a lot whose time is up is refused | Its reserve had been lowered, which probably makes the save a change. Nothing is lost. Left, and not traced further |
+| 309477 | The public list of a re-offer's bids has one more early price | The lot had been offered again at its opening. Left, and not traced |
+
 ## Which bid a bidder has
 
 | Option | Verdict |
@@ -72,4 +87,6 @@ A reopening already makes a new lot in this way. The simulator's clerk did not f
 
 ## Left open
 
-A waiting bid still counts from when it is placed, so it can lapse behind a long strike or an end that is not yet final. Dating it needs closes to wait for the queue, which is on the path that closes lots on time.
+[Dating a waiting bid](dating-waiting-bids.md) has the one case in which such a bid can still lapse.
+
+A raise without "plus one" has none, whether it comes by hand or from a file with no such column. The instruction belongs to an amount, and keeping it would bid more than the new row says.
