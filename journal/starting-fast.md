@@ -139,3 +139,15 @@ The separate test still fails, with 7 and 8 s against 5, and 5 to 10 s before. T
 ### Without eager compiling
 
 The question, written before any machine was borrowed: on four-core machines with a tunnel, how much sooner does a power cut's first receipt come if the ledgers do not compile eagerly, and what does a first storm pay? One machine's rig has no idle core, so it overstates the gain.
+
+`bench/fleet` ran `hot-lot --watchers 8000 --bids 10000 --bidders 1000` against three four-core ledgers, one gateway and two broadcasters, with TLS and an archive in SeaweedFS. The two settings took turns. The hosts took up to 1.7 of a ledger's cores, so the times are rough.
+
+| The ledgers | After a power cut: first receipt, s | Receipts' p99, s | Slowest error, s | With no fault: longest gap, ms | Receipts' p99, ms |
+|---|---|---|---|---|---|
+| Compile eagerly | 7.7, 13.1, 4.5 | 14.9, 17.3, 5.1 | 5.3, 4.6, 3.0 | 39, 40, 71 | 541, 329, 220 |
+| Do not | 4.3, 3.1, 3.1 | 4.9, 3.5, 3.6 | 3.0, 1.7, 2.4 | 94, 135, 210 | 194, 552, 179 |
+
+On [quiet, whole cores](timing-the-fixes.md), with no server compiling eagerly, a first storm's receipts took 19 to 23 ms at p99 against 11 to 13, and the ledgers did a sixth more work.
+
+So it is a real trade-off. The power cut's aim of 5 s is within reach, but the owner then stalls for up to 0.2 s in a first storm of half the size, and a stall of 0.5 s moves ends with no fault. The default stays until both have run at full size.
+`GAVEL_JAVA_OPTS=-XX:-AOTCompileEagerly` on the ledgers gives the other behaviour.
