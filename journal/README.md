@@ -26,6 +26,7 @@ commit, `1a6cd07`, so their hashes here only tell them apart.
 - [Why a shard waits for a lost minority after reboots](waiting-for-a-minority.md)
 - [A node that was long away must be proven again](absences.md)
 - [A logged absence](logged-absence.md)
+- [Which waits beside an absence could go](waits-beside-an-absence.md)
 - [What no rule can fix, even by waiting](what-waiting-cannot-fix.md)
 - [A restore and a vouch are one recovery](one-recovery.md)
 - [Shard time comes from a quorum of clocks](shard-time.md)
@@ -39,6 +40,7 @@ commit, `1a6cd07`, so their hashes here only tell them apart.
 - [Very many sales at once](many-sales.md)
 - [Finished sales leave the path of running ones](past-sales.md)
 - [The cold store, and deleting](cold-store.md)
+- [Deleting after the clocks jump](clock-jumps.md)
 - [A replica that knows no auctions](node-packages.md)
 - [What a replica awaits](what-a-replica-awaits.md)
 - [A recovery asks what it vouches for](asking-the-shards.md)
@@ -63,6 +65,7 @@ commit, `1a6cd07`, so their hashes here only tell them apart.
 - [The limits of promise 7](limits-of-promise-7.md)
 - [Timing rules in detail](timing-rules.md)
 - [Attempts on the limits of closing](attempts-on-the-limits.md)
+- [More attempts on the limits of closing](more-attempts-on-closing.md)
 - [Binding a bid to what its bidder saw](bids-bound-to-what-was-seen.md)
 - [Striking a bid](striking-a-bid.md)
 - [After the hammer](after-the-hammer.md)
@@ -99,6 +102,8 @@ commit, `1a6cd07`, so their hashes here only tell them apart.
 - [A real catalogue](catalogue.md)
 - [Photographs](photographs.md)
 - [One outage, which lasts until bidders can bid again](one-outage.md)
+- [A close waits for a jammed door, and only a bid that was kept out moves it](waiting-for-a-door.md)
+- [Noticing a dead balancer that makes no checks](lost-bidders.md)
 - [A bidder's standing](a-bidders-standing.md)
 - [One gate for every kind of file](one-gate-for-files.md)
 - [What a file leaves unsaid belongs to the goods](other-goods.md)
@@ -146,6 +151,8 @@ commit, `1a6cd07`, so their hashes here only tell them apart.
 - [Telling open pages that a sale has changed](editions.md)
 - [A sign-in link works once](sign-in-links.md)
 - [A stranger signs in](signing-up.md)
+- [Limits for accounts that cost nothing](free-accounts.md)
+- [Leaks that remain under default settings](leaks-that-remain.md)
 - [Where a bidder's profile lives](profiles.md)
 - [Notices when the page is shut](notices.md)
 - [Server time after a gateway's pause](stale-beats.md)
@@ -175,6 +182,7 @@ commit, `1a6cd07`, so their hashes here only tell them apart.
 - [Starting nodes](starting-nodes.md)
 - [A restore makes one node, and reads the books first](restore.md)
 - [A continuous archive](archive.md)
+- [Encrypting backups](encrypting-backups.md)
 - [Losing a cell](lost-cell.md)
 - [Checking lost cells and homes](checking-lost-cells-and-homes.md)
 - [Cells: no node's work grows with the cluster](cells.md)
@@ -228,6 +236,8 @@ commit, `1a6cd07`, so their hashes here only tell them apart.
 - [Measuring 0.7.0](measuring-0.7.0.md)
 - [What the first fixes of 0.8.0 cost](cost-of-0.8.0.md)
 - [Bringing the room back](bringing-the-room-back.md)
+- [A small gateway in the storm](a-gateway-in-the-storm.md)
+- [Timing the fixes on a bid's path](timing-the-fixes.md)
 - [What a page's return costs a broadcaster](a-pages-return.md)
 - [A receipt's wait at a broadcaster, and the storm's slowest broadcasters](a-receipts-wait.md)
 - [A ledger's thread in a first storm](ledger-in-a-storm.md)
@@ -264,6 +274,7 @@ commit, `1a6cd07`, so their hashes here only tell them apart.
 - [Sick gateways, checked from outside](sick-gateway-drills.md)
 - [Two rare alarms from separate checkers](two-false-alarms.md)
 - [What the loosened checks had hidden](loosened-checks.md)
+- [Stricter checks for 0.8.0](stricter-checks-of-0.8.0.md)
 - [A stricter gate](stricter-gate.md)
 - [The alarms that were never traced](untraced-alarms.md)
 - [What became of each known bug and lead](known-bugs-of-0.3.0.md)

@@ -73,7 +73,7 @@ The tool reported violations in two of these. At `8450defe` there were 488, from
 | `99fbbd1e`, with three gateways and 21 broadcasters | 830 | 224 | 169 | 352 | 0 | 49% |
 
 **The storm with no fault is not shown to have gained, and its gateways have less room than they had.** With two of them, a door jammed and ends moved in three of four valid runs. I guessed that the quick compiler was the cause, but the other one jammed too.
-The lanes' extra work was not profiled. Slower machines, the new door, and the tool's newly browser-like handshakes are all candidates. The manual now asks for three gateways, on the strength of one run.
+The lanes' extra work was not profiled. Slower machines, the new door, and the tool's newly browser-like handshakes are all candidates. The manual now asks for three gateways, on the strength of one run. [A later series](a-gateway-in-the-storm.md) found the cause.
 
 ## Where the time goes
 
@@ -118,7 +118,7 @@ Bids on streams took at most 121 ms, and those over HTTP up to 229, so the gatew
 
 ## What stands in the way
 
-1. **The slowest cold ledger, for the first receipt.** After a power cut all three must answer the survey. One on a machine of half the speed listened after 3 s, and its thread then took turns of up to 2 s. It was blocked for most of those, on [something not yet found](starting-fast.md#the-last-power-cut).
+1. **The slowest cold ledger, for the first receipt.** After a power cut all three must answer the survey. One on a machine of half the speed listened after 3 s, and its thread then took turns of up to 2 s. It was blocked for most of those, on [a lock of the JVM's compilers](starting-fast.md#what-blocks-a-cold-ledger).
    [Lanes' redials](bugs/redials-swamped-a-cold-ledger.md) had made that far worse, and are mended.
 2. **A survivor's cores, for a zone.** It let in about 500 pages a second beside its sweep and beats, and the fullest got 6,072. Even shares of 4,850 would need nearly 10 s at that rate.
 3. **A port that opens after 2 s, for dials.** One dial of each page is refused, which costs two packets. Handshakes are down to 1.16 a page.
