@@ -6,14 +6,14 @@ We had said that such a gateway receives just what it would in a quiet sale. Tha
 ## The mechanism
 
 A dead balancer takes all its connections with it. Either they break with no close frame, or nothing more is acknowledged, and a page's stream is written to every 2 s.
-So a gateway is no way in once bidders at three addresses have been lost within 3 s of its last word from any client, and 3 s more have passed (`LostBidders`). Any request, or any stream's acknowledgement, ends that.
+So a gateway is no way in once bidders at three addresses have been lost within 3 s of its last word from any client, and 3 s more have passed (`LostBidders`). A request or a stream's acknowledgement ends that, unless it [went round the balancer](bugs/inside-request-hid-a-dead-balancer.md).
 
 | Choice | Why |
 |---|---|
 | Three addresses | One may be a saleroom's router or a program that exits. Phones fall silent all the time, but not together |
 | Only signed-in bidders count as lost | Otherwise a stranger with three addresses could move ends whenever a gateway was idle |
-| Any stream counts as heard | One onlooker who still gets through shows that the balancer works |
-| At most two minutes in each ten | Bidders can feign it, and the last three can truly leave together. Lots must close in the end |
+| An onlooker's stream counts as heard | One onlooker who still gets through shows that the balancer works |
+| At most two minutes in each ten | Bidders can feign it, and the last three can truly leave together. Lots must close in the end. The time to [rejoin](bugs/feigned-losses-held-lots-for-ever.md) is charged too |
 | A gateway that probes its own public address was not built | It needs a new option, and Kubernetes routes such a request round the balancer |
 | Counting any drop in requests was not built | A sale's last lot ends with one |
 
@@ -37,5 +37,6 @@ Each stream at a gateway behind a balancer holds about 100 bytes more. A lane re
 
 - The first 3 s of the failure, or up to 5 s of a silent one, and whatever follows its first two minutes.
 - A gateway that had fewer than three bidders' addresses still counts, and one such gateway is enough for lots to close. So does one whose balancer hides the addresses.
+- With no address in `--balancer`, a bidder or a stream with no token that goes round the balancer still hides its death.
 - A silent failure whose only bidders are programs that have not joined a sale.
 - A balancer whose process hangs while its kernel still acknowledges.

@@ -21,11 +21,21 @@ final class LostBidders {
   /** The last few to have lost a bidder. */
   private final Map<Client, Long> lostAt = new HashMap<>();
 
+  /** The gateway must rejoin after each loss, however brief, so this much more is charged. */
+  private final long aftermathMillis;
+
   private long heardAt = NEVER;
   private long reviewedAt = NEVER;
   private long periodBeganAt = NEVER;
   private long spentMillis;
-  private boolean wereShutOut;
+  private long chargedUntil = NEVER;
+
+  /**
+   * @param rejoinMillis how long the gateway may take to count again, once clients can come
+   */
+  LostBidders(long rejoinMillis) {
+    aftermathMillis = rejoinMillis + Deadlines.RETURN;
+  }
 
   synchronized void heard(long at) {
     heardAt = Math.max(heardAt, at);
@@ -41,7 +51,7 @@ final class LostBidders {
 
   /** Call often. */
   synchronized boolean areShutOut(long now) {
-    spentMillis += wereShutOut ? now - reviewedAt : 0;
+    spentMillis += Math.max(0, Math.min(now, chargedUntil) - reviewedAt);
     reviewedAt = now;
     long silence = now - heardAt;
     boolean seemSo =
@@ -53,7 +63,10 @@ final class LostBidders {
       periodBeganAt = now;
       spentMillis = 0;
     }
-    wereShutOut = seemSo && spentMillis < Deadlines.LONGEST_RETURN;
-    return wereShutOut;
+    boolean areSo = seemSo && spentMillis < Deadlines.LONGEST_RETURN;
+    if (areSo) {
+      chargedUntil = now + aftermathMillis;
+    }
+    return areSo;
   }
 }

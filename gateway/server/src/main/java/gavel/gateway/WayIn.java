@@ -43,9 +43,9 @@ final class WayIn {
   private final AtomicReference<Stage> stage = new AtomicReference<>(Stage.JOINING);
   private final List<Api.Lane> lanes = new CopyOnWriteArrayList<>();
   private final Balancer balancer;
-  private final LostBidders lostBidders = new LostBidders();
+  private final LostBidders lostBidders;
 
-  /** Whether any client has sent a request since the last review. */
+  /** Whether a request has come by the balancer since the last review. */
   private final AtomicBoolean asked = new AtomicBoolean();
 
   // The requests since the last review, which are noted only while the balancer is down.
@@ -63,6 +63,7 @@ final class WayIn {
 
   WayIn(Balancer balancer) {
     this.balancer = balancer;
+    lostBidders = new LostBidders(balancer.draining().toMillis());
   }
 
   /** Call on the lane's loop, before its router has spoken. */
@@ -75,6 +76,11 @@ final class WayIn {
     Loop loop = lane.loop();
     signs.tell(
         new StreamSigns.Listener() {
+          @Override
+          public boolean follows(InetSocketAddress peer, boolean isStaff) {
+            return cameByTheBalancer(peer, () -> !isStaff);
+          }
+
           @Override
           public void heard(long ago) {
             lostBidders.heard(loop.millis() - ago);
@@ -90,7 +96,7 @@ final class WayIn {
 
   /** Call on a client's request, or on a sign-in on a stream. */
   void visitedFrom(InetSocketAddress peer, BooleanSupplier isBidder) {
-    if (!asked.get()) {
+    if (!asked.get() && cameByTheBalancer(peer, isBidder)) {
       asked.set(true);
     }
     if (balancerIsDown) {
@@ -102,14 +108,18 @@ final class WayIn {
     }
   }
 
+  /** With neither the balancer's address nor its checks, any client must do for a new gateway. */
+  private boolean showsAWayIn(InetSocketAddress peer, BooleanSupplier isBidder) {
+    return (balancer.networks().isEmpty() && balancer.checks() == null)
+        || cameByTheBalancer(peer, isBidder);
+  }
+
   /**
    * Staff go round a balancer that passes nobody, and their pages send requests with no token. So
-   * if one checks this gateway and its address is not known, only a bidder counts.
+   * if its address is not known, only the public counts, and of its requests only a bidder's.
    */
-  private boolean showsAWayIn(InetSocketAddress peer, BooleanSupplier isBidder) {
-    return balancer.networks().isEmpty()
-        ? balancer.checks() == null || isBidder.getAsBoolean()
-        : balancer.isAt(peer);
+  private boolean cameByTheBalancer(InetSocketAddress peer, BooleanSupplier isPublic) {
+    return balancer.networks().isEmpty() ? isPublic.getAsBoolean() : balancer.isAt(peer);
   }
 
   /** Call on a connection to the {@link CheckPort}. */

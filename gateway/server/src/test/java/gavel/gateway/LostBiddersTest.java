@@ -4,9 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.gateway.admission.Client;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LostBiddersTest {
-  private final LostBidders bidders = new LostBidders();
+  private static final int REJOIN_SECONDS = 30;
+
+  private final LostBidders bidders = new LostBidders(REJOIN_SECONDS * 1000);
   private long now;
 
   @Test
@@ -45,10 +49,29 @@ class LostBiddersTest {
       lose(1, 2, 3);
       seconds += secondsShutOutOf(30);
     }
-    assertThat(seconds).isEqualTo(120);
+    // The two minutes include the 2 s between each round and the next.
+    assertThat(seconds).isEqualTo(120 - 4 * 2);
     pass(3);
     lose(1, 2, 3);
     assertThat(secondsShutOutOf(30)).isPositive();
+  }
+
+  /** Each loss keeps the gateway out for the time that it takes to rejoin, however brief it is. */
+  @ParameterizedTest
+  @ValueSource(ints = {3, 4, 20, 45})
+  void briefLossesCannotBeSpreadOverTheWholeTenMinutes(int secondsApart) {
+    int withoutAWayIn = 0;
+    int rejoinsIn = 0;
+    for (int second = 0; second < 600; second++) {
+      if (second % secondsApart == 0) {
+        lose(1, 2, 3);
+      } else if (second % secondsApart == 4) {
+        bidders.heard(now);
+      }
+      rejoinsIn = secondsShutOutOf(1) > 0 ? REJOIN_SECONDS : rejoinsIn - 1;
+      withoutAWayIn += rejoinsIn > 0 ? 1 : 0;
+    }
+    assertThat(withoutAWayIn).isBetween(60, 120 + REJOIN_SECONDS);
   }
 
   private void lose(int... networks) {

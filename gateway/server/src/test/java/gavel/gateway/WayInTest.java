@@ -211,8 +211,41 @@ class WayInTest extends GatewayFixture {
     } while (!owner.hasAWayIn());
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void butNotForStaffsRequestsThatGoRoundTheBalancer(boolean isNamed) throws Exception {
+    nameTheThreeBiddersBalancerIf(isNamed);
+    String clerk = TOKENS.issue("h", "kit", Role.CLERK, Duration.ofHours(1));
+    loseThreeBidders();
+
+    for (int step = 0; step < 8; step++) {
+      get("/v1/gateways");
+      get(socket(), "/v1/gateways", "Authorization: Bearer " + clerk + "\r\n");
+      passASecondAndAReview();
+      assertThat(owner.hasAWayIn()).isFalse();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void norDoesTheirStreamHideTheLoss(boolean isNamed) throws Exception {
+    nameTheThreeBiddersBalancerIf(isNamed);
+    try (var rostrum = new BlockingStream(socket())) {
+      rostrum.send(auth(TOKENS.issue("h", "kit", Role.CLERK, Duration.ofHours(1))));
+      expectNothing(rostrum);
+
+      loseThreeBidders();
+    }
+  }
+
+  private void nameTheThreeBiddersBalancerIf(boolean isNamed) throws IOException {
+    time.drained.complete(null);
+    balancer = balancer.at(isNamed ? List.of("127.0.0.2/31", "127.0.0.4") : List.of());
+    restart(config(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), null));
+  }
+
   @Test
-  void orOnceItsAllowanceHasPassed() throws Exception {
+  void itAlsoCountsOnceItsAllowanceHasPassed() throws Exception {
     loseThreeBidders();
 
     while (!owner.hasAWayIn()) {

@@ -5,6 +5,7 @@ import gavel.gateway.session.Session;
 import io.netty.channel.Channel;
 import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.epoll.EpollTcpInfo;
+import java.net.InetSocketAddress;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
@@ -21,13 +22,20 @@ public final class StreamSigns {
 
   /** Each time is so many milliseconds ago. */
   public interface Listener {
+    /** Whether such a stream shows anything of the way by which bidders come. */
+    boolean follows(InetSocketAddress peer, boolean isStaff);
+
     void heard(long ago);
 
     /** A bidder's stream broke with no close frame, or its output has long gone unacknowledged. */
     void lost(Client network, long ago);
   }
 
-  private record Origin(Session session, Client network) {}
+  private record Origin(Session session, InetSocketAddress peer, Client network) {
+    boolean isFollowedBy(Listener listener) {
+      return listener.follows(peer, session.isSignedIn() && !session.isBidder());
+    }
+  }
 
   /** The one examined longest ago comes first. */
   private final SequencedMap<Channel, Origin> open = new LinkedHashMap<>();
@@ -39,12 +47,12 @@ public final class StreamSigns {
     listener = next;
   }
 
-  void opened(Channel channel, Session session, Client network) {
+  void opened(Channel channel, Session session, InetSocketAddress peer, Client network) {
     Listener told = listener;
-    if (told == null) {
+    if (told == null || !told.follows(peer, false)) {
       return;
     }
-    open.put(channel, new Origin(session, network));
+    open.put(channel, new Origin(session, peer, network));
     channel
         .closeFuture()
         .addListener(
@@ -62,7 +70,9 @@ public final class StreamSigns {
     for (int left = Math.min(open.size(), MOST_EXAMINED); left > 0 && listener != null; left--) {
       var stream = open.firstEntry();
       open.putLast(stream.getKey(), stream.getValue());
-      if (stream.getKey() instanceof EpollSocketChannel socket && socket.isActive()) {
+      if (stream.getKey() instanceof EpollSocketChannel socket
+          && socket.isActive()
+          && stream.getValue().isFollowedBy(listener)) {
         EpollTcpInfo info = socket.tcpInfo();
         long ago = info.lastAckRecv();
         listener.heard(ago);

@@ -122,7 +122,8 @@ public final class Streams {
     var socket = new Socket(this, channel, place, handshake, http);
     sockets.add(socket);
     if (channel.remoteAddress() instanceof InetSocketAddress peer) {
-      signs.opened(channel, socket.session, Client.network(request.headers(), peer.getAddress()));
+      signs.opened(
+          channel, socket.session, peer, Client.network(request.headers(), peer.getAddress()));
     }
     channel.pipeline().remove(WebSocketFrameEncoder.class);
     channel.pipeline().removeLast();
