@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 
 /** A twin's held bids: the sealed book, and either/or bids that wait. */
 final class TwinBook {
@@ -145,7 +146,7 @@ final class TwinBook {
     while (sale.clock.pausedAt == 0 && !freed.isEmpty()) {
       String client = freed.remove();
       asOf(
-          freedAt.get(client),
+          Objects.requireNonNull(freedAt.get(client)),
           () ->
               sale.person(client).groups.values().stream()
                   .flatMap(List::stream)
@@ -164,7 +165,7 @@ final class TwinBook {
   }
 
   private void placeInTime(TwinLot lot, String client) {
-    TwinBid bid = lot.held.remove(client);
+    TwinBid bid = Objects.requireNonNull(lot.held.remove(client));
     if (!lot.isLedBy(client)) {
       if (bid.amount < sale.ask(lot) && !sale.bidding.steps(lot, bid)) {
         return;
