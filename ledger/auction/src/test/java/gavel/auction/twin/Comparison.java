@@ -211,11 +211,13 @@ record Comparison(Saleroom room, Twin sale) {
       // A leader is shown how far their maximum will really go.
       if (mine.getStanding() == MyBid.Standing.LEADING
           && lot.leading != null
-          && lot.leading.bidder.equals(id)
-          && lot.placed.stream().noneMatch(bid -> bid.stepped)) {
-        assertThat(mine.hasCut() ? mine.getCut().getMaximum() : mine.getAmount())
+          && lot.leading.bidder.equals(id)) {
+        long shown = mine.hasCut() ? mine.getCut().getMaximum() : mine.getAmount();
+        // A "plus one" that has taken its step is still shown as it was left.
+        boolean stepped = lot.placed.stream().anyMatch(bid -> bid.stepped);
+        assertThat(sale.bidding.allowed(lot))
             .as("the own bid of %s", name)
-            .isEqualTo(sale.bidding.allowed(lot));
+            .isBetween(shown, stepped ? sale.next(shown) : shown);
       }
     }
     assertThat(own.getWatchingList())
