@@ -76,6 +76,8 @@ export async function searchLargeSale({ cluster, browser }) {
 
   await page.goto(`${gateways[0]}/staff#token=${staff.token}`);
   await page.getByRole("link", { name: "Large" }).click();
+  // The list of sales may have a Show more too.
+  await sees(page, "td", "Vase 200");
   await press(page, "Show more");
   await sees(page, "td", "Vase 400");
   await page.getByLabel("Search lots").fill("4400");

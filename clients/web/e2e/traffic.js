@@ -219,8 +219,10 @@ async function follow(cluster, sale, open) {
 
   // A stream that opened before the catalogue was read would watch the current lot meanwhile.
   tap.stalled = [0];
-  const page = await open(tap);
+  /** @type {Visitor | undefined} */
+  let page;
   try {
+    page = await open(tap);
     for (const [occasion, happen, expected] of script({ page, tap, sale, rivalBids, closeLot })) {
       await happen();
       // What is missing shows in the comparison.
@@ -233,7 +235,7 @@ async function follow(cluster, sale, open) {
       loading = false;
     }
   } finally {
-    await page.leave();
+    await page?.leave();
     await tap.stop();
   }
   return headerBytes;
