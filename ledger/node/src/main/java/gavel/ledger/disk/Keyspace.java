@@ -104,6 +104,11 @@ public final class Keyspace implements Store {
     return database.get(id, key);
   }
 
+  /** Runs {@code done} once the disk has every change so far. */
+  void whenDurable(Runnable done) {
+    keyspaces.makeDurable(done);
+  }
+
   /** Runs {@code done} once the database has every change so far, which may be at once. */
   public void whenWritten(Runnable done) {
     if (fresh.isEmpty() && writing.isEmpty()) {

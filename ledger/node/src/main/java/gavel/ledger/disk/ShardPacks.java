@@ -256,6 +256,10 @@ public final class ShardPacks implements Packs {
     }
   }
 
+  public void whenDurable(Runnable done) {
+    keyspace.whenDurable(done);
+  }
+
   public void whenWritten(Runnable done) {
     keyspace.whenWritten(done);
   }

@@ -98,6 +98,9 @@ public final class PackCopier {
     final Set<ByteString> lacking = new LinkedHashSet<>();
     boolean copied;
 
+    /** It has found every pack, and has since had them saved. */
+    boolean saved;
+
     /** The request that awaits its answer, or 0. */
     long request;
 
@@ -291,6 +294,12 @@ public final class PackCopier {
       return;
     }
     current.lacking.removeIf(id -> !current.state.needsPack(id));
+    if (current.lacking.isEmpty() && !current.saved) {
+      // No log covers a pack that was copied, and its source may go once this node is ready.
+      current.saved = true;
+      current.state.packs().whenDurable(() -> advance(current));
+      return;
+    }
     if (current.lacking.isEmpty()) {
       current.state.packs().setAudited(current.state.keyspace());
       pass = null;
