@@ -31,6 +31,8 @@ DETAILS = NAME, TELEPHONE, EMAIL, BUYER
 
 
 class Site(past_sales.Site):
+    hours = 0
+
     @property
     def archive(self) -> Path:
         return self.dir / "archive"
@@ -91,9 +93,15 @@ class Site(past_sales.Site):
         self.restart("books", "g1")
 
     def skip_days(self, days: int, *away: str) -> None:
-        """Restarts everything but `away`, so many days after the drill began."""
+        """Goes on to so many days after the drill began, in steps too short to count as jumps."""
+        while self.hours < 24 * days:
+            self.hours = min(self.hours + 46, 24 * days)
+            self.restart_later(*away)
+            time.sleep(2)
+
+    def restart_later(self, *away: str) -> None:
         self.kill(*self.processes)
-        os.environ.update(LD_PRELOAD=os.environ["LIBFAKETIME"], FAKETIME=f"+{days}d")
+        os.environ.update(LD_PRELOAD=os.environ["LIBFAKETIME"], FAKETIME=f"+{self.hours}h")
         os.environ.update(FAKETIME_DONT_FAKE_MONOTONIC="1", FAKETIME_FORCE_MONOTONIC_FIX="0")
         self.start(*(it for it in self.processes if it not in away))
         self.sign_in()

@@ -157,6 +157,24 @@ class ColdStoreTest {
   }
 
   @Test
+  void aNodeHasThePastOnItsDiskAsSoonAsItSaysSo() {
+    PastSite site = cold(4);
+    site.sale.store.cold = false;
+    for (Machine machine : site.machines) {
+      restart(machine);
+      site.sale.await(() -> site.replicaOn(machine).filter(it -> it.getProven()).isPresent());
+      site.sale.await(() -> !lacksPacks(site, machine));
+    }
+    site.machines.forEach(machine -> machine.stop(true));
+    site.sale.store.objects.clear();
+    site.machines.forEach(machine -> machine.store = null);
+    site.machines.forEach(Machine::start);
+    site.world.run(15_000);
+    assertThat(site.machines).noneMatch(machine -> lacksPacks(site, machine));
+    assertThat(site.read()).isEqualTo(site.before);
+  }
+
+  @Test
   void aNodeThatNoLongerTrustsTheStoreTakesThePastBack() {
     PastSite site = cold(4);
     site.sale.store.cold = false;
@@ -621,5 +639,16 @@ class ColdStoreTest {
       site.world.run(1000);
     }
     site.sale.await(site::isDeleted);
+  }
+
+  @Test
+  void norDoTheyInTheLedgersFirstHour() {
+    PastSite site = cold(23);
+    keep(site, Retention.newBuilder().setSalesMs(Duration.ofDays(400).toMillis()));
+    site.sale.cutPower();
+    setClocks(site, Duration.ofDays(1000));
+    site.machines.forEach(Machine::start);
+    site.world.run(15_000);
+    assertThat(site.isDeleted()).isFalse();
   }
 }
