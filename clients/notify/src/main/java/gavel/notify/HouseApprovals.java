@@ -34,16 +34,20 @@ final class HouseApprovals {
       page = api.get("/v1/house/history?after=" + revision);
       for (JsonNode change : page.path("changes")) {
         long at = Judge.time(change, "at");
-        if (isApproval(change) && at >= outbox.since) {
-          outbox.change(() -> outbox.noteHouseApproval(change.path("bidder").asString(), at));
+        if (change.path("type").asString("").equals("bidder_changed") && at >= outbox.since) {
+          outbox.change(() -> note(change, at));
         }
         revision = change.path("revision").asLong();
       }
     } while (page.hasNonNull("next"));
   }
 
-  private static boolean isApproval(JsonNode change) {
-    return change.path("type").asString("").equals("bidder_changed")
-        && change.path("status").asString("").equals("approved");
+  private void note(JsonNode change, long at) throws SQLException {
+    String bidder = change.path("bidder").asString();
+    if (change.path("status").asString("").equals("approved")) {
+      outbox.noteHouseApproval(bidder, at);
+    } else {
+      outbox.noteHouseWithdrawal(bidder, at);
+    }
   }
 }

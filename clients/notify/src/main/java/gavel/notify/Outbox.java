@@ -33,6 +33,8 @@ final class Outbox implements AutoCloseable {
         PRIMARY KEY (sale, bidder)) STRICT, WITHOUT ROWID;
       CREATE INDEX IF NOT EXISTS unapproved_bidders ON unapproved (bidder);
       CREATE TABLE IF NOT EXISTS house_approvals (bidder TEXT PRIMARY KEY, at INTEGER) STRICT;
+      CREATE TABLE IF NOT EXISTS let_in_by_house (bidder TEXT, sale TEXT,
+        PRIMARY KEY (bidder, sale)) STRICT, WITHOUT ROWID;
       CREATE TABLE IF NOT EXISTS aside (number INTEGER PRIMARY KEY, sale TEXT, event TEXT) STRICT;
       CREATE INDEX IF NOT EXISTS sales_aside ON aside (sale, number);
       CREATE TABLE IF NOT EXISTS interests (sale TEXT, lot TEXT, bidder TEXT, how TEXT,
@@ -129,7 +131,7 @@ final class Outbox implements AutoCloseable {
   }
 
   void forget(String sale) throws SQLException {
-    for (String table : List.of("unapproved", "interests", "notices", "told")) {
+    for (String table : List.of("unapproved", "let_in_by_house", "interests", "notices", "told")) {
       db.update("DELETE FROM " + table + " WHERE sale = ?", sale);
     }
   }
@@ -151,13 +153,29 @@ final class Outbox implements AutoCloseable {
     if (!db.rows(isNew, _ -> true, bidder, at).isEmpty()) {
       String waits = "SELECT sale FROM unapproved WHERE bidder = ?";
       for (String sale : db.rows(waits, row -> row.getString(1), bidder)) {
+        // They have been waiting again since any earlier notice.
+        db.update(
+            "DELETE FROM told WHERE (sale, lot, bidder, kind) = (?, '', ?, 'APPROVED')",
+            sale,
+            bidder);
         add(sale, "", bidder, Kind.APPROVED, "", at, at);
       }
     }
   }
 
+  /** They wait again where only the house had approved them. One that is outdated does nothing. */
+  void noteHouseWithdrawal(String bidder, long at) throws SQLException {
+    String sql =
+        "DELETE FROM let_in_by_house WHERE bidder = ?1"
+            + " AND ?2 > (SELECT at FROM house_approvals WHERE bidder = ?1) RETURNING sale";
+    for (String sale : db.rows(sql, row -> row.getString(1), bidder, at)) {
+      noteUnapproved(sale, bidder, at);
+    }
+  }
+
   /** Returns whether they had been waiting, or declined. */
   boolean noteApproved(String sale, String bidder) throws SQLException {
+    db.update("DELETE FROM let_in_by_house WHERE (bidder, sale) = (?, ?)", bidder, sale);
     String sql = "DELETE FROM unapproved WHERE (sale, bidder) = (?, ?) RETURNING 1";
     return !db.rows(sql, _ -> true, sale, bidder).isEmpty();
   }
@@ -259,6 +277,7 @@ final class Outbox implements AutoCloseable {
             with(key, sent.gist(), now));
         if (notice.isHouseApproval()) {
           noteApproved(key.sale(), key.bidder());
+          db.update("INSERT INTO let_in_by_house VALUES (?, ?)", key.bidder(), key.sale());
         }
         remove(notice);
       }

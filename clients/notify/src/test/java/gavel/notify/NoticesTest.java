@@ -227,6 +227,25 @@ class NoticesTest implements Api, Courier {
   }
 
   @Test
+  void aBidderWhoWaitsAgainIsToldOfTheNextApproval() throws Exception {
+    happen(registers("ben", "pending"), registers("cat", "pending"), registers("di", "pending"));
+    happen(registers("ben", "approved"));
+    houseApproves("cat", "di");
+    assertThat(send(3)).hasSize(3);
+
+    now = now.plusSeconds(1);
+    happen(registers("ben", "pending"));
+    approvals.startOver();
+    houseSets("none", "cat", "di");
+    now = now.plusSeconds(1);
+    approvals.startOver();
+    houseApproves("ben", "cat");
+    happen(registers("di", "approved"));
+    assertThat(send(waiting().size()))
+        .containsExactlyInAnyOrder("ben approved", "cat approved", "di approved");
+  }
+
+  @Test
   void aHousesApprovalIsNoNewsInAFinishedSale() throws Exception {
     answers.put(SALE, "{'title':'Last year','lots':3,'open_lots':0}");
     happen(registers("ada", "pending"));
@@ -242,12 +261,16 @@ class NoticesTest implements Api, Courier {
   }
 
   private void houseApproves(String... bidders) throws Exception {
+    houseSets("approved", bidders);
+  }
+
+  private void houseSets(String status, String... bidders) throws Exception {
     List<String> changes = new ArrayList<>();
     for (String bidder : bidders) {
-      answers.put("/v1/bidders/" + bidder, "{'status':'approved'}");
+      answers.put("/v1/bidders/" + bidder, "{'status':'" + status + "'}");
       changes.add(
-          "{'type':'bidder_changed','status':'approved','bidder':'%s','at':'%s','revision':%d}"
-              .formatted(bidder, now, changes.size() + 1));
+          "{'type':'bidder_changed','status':'%s','bidder':'%s','at':'%s','revision':%d}"
+              .formatted(status, bidder, now, changes.size() + 1));
     }
     answers.put("/v1/house/history?after=0", "{'changes':" + changes + "}");
     approvals.read();
