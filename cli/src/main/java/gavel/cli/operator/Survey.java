@@ -249,6 +249,26 @@ public final class Survey {
         .toList();
   }
 
+  /**
+   * The silent members of a cell's shards that the directory no longer lists. A shard's archive may
+   * end before one of them was drained.
+   */
+  List<String> formerMembersIn(String cell) {
+    Set<Integer> own =
+        shards.stream()
+            .filter(shard -> shard.getCell().equals(cell))
+            .map(ShardRecord::getShard)
+            .collect(Collectors.toSet());
+    return statuses.values().stream()
+        .flatMap(status -> status.getReplicasList().stream())
+        .filter(replica -> own.contains(replica.getShard()))
+        .flatMap(it -> Stream.concat(it.getVotersList().stream(), it.getLearnersList().stream()))
+        .filter(name -> node(name).isEmpty() && !statuses.containsKey(name))
+        .distinct()
+        .sorted()
+        .toList();
+  }
+
   /** The cells that have shards, none of which any node that answers remembers. */
   private List<String> lostCells() {
     Set<Integer> remembered =

@@ -23,6 +23,7 @@ import java.util.TreeSet;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -166,13 +167,16 @@ public final class VouchCommand implements Callable<Integer> {
 
   private void nameLostCells(Ledgers ledgers) {
     for (String cell : lostCells) {
-      List<String> nodes = ledgers.survey().nodesIn(cell);
+      Survey survey = ledgers.survey();
+      List<String> nodes = survey.nodesIn(cell);
       if (nodes.isEmpty()) {
         throw new CommandFailure(
             "no node that answers knows of a cell named '%s'; name a ledger of another cell with --ledger"
                 .formatted(cell));
       }
-      nodes.stream().filter(node -> !lost.contains(node)).forEach(lost::add);
+      Stream.concat(nodes.stream(), survey.formerMembersIn(cell).stream())
+          .filter(node -> !lost.contains(node))
+          .forEach(lost::add);
     }
   }
 

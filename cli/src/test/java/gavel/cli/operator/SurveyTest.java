@@ -78,6 +78,20 @@ class SurveyTest {
     assertThat(survey.healthy()).isEqualTo(healthy);
   }
 
+  @Test
+  void aLostCellIncludesADrainedMemberThatOnlyItsArchiveStillNames() {
+    Answer.Inspection.Builder directory = copy.toBuilder();
+    directory.addNodesBuilder().setName("listed").setCell("west");
+    directory.addShardsBuilder().setShard(0).setCell("west");
+    directory.addShardsBuilder().setShard(1).setCell("east");
+    NodeStatus.Builder node = real.toBuilder();
+    node.addReplicasBuilder().setShard(0).addVoters("of another cell");
+    node.addReplicasBuilder().setShard(1).addAllVoters(List.of("a", "drained", "listed"));
+
+    assertThat(new Survey(List.of(node.build()), directory.build()).formerMembersIn("east"))
+        .containsExactly("drained");
+  }
+
   private static NodeStatus at(String address) {
     return NodeStatus.newBuilder()
         .setNode(NodeRecord.newBuilder().setName("a").setAddress(address))
