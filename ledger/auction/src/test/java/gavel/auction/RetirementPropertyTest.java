@@ -16,6 +16,7 @@ import gavel.ports.MemoryStore;
 import gavel.ports.Packs;
 import gavel.ports.Results;
 import gavel.ports.Store;
+import gavel.protocol.NamedValue;
 import gavel.protocol.auction.Actor;
 import gavel.protocol.auction.Adjust;
 import gavel.protocol.auction.Bid;
@@ -64,6 +65,9 @@ import org.jspecify.annotations.Nullable;
 class RetirementPropertyTest {
   private static final List<String> SALES = List.of("n1", "n2", "n3", "n4", "s1");
   private static final List<String> BIDDERS = List.of("A", "B", "C", "D");
+
+  private static final List<String> MATERIALS =
+      List.of(new NamedValue("Wood", "Oak").line(), new NamedValue("Wood", "Ash").line());
 
   @Property(tries = 12, edgeCases = EdgeCasesMode.NONE, shrinking = ShrinkingMode.OFF)
   void retiringChangesNoAnswer(@ForAll Random random) {
@@ -154,6 +158,7 @@ class RetirementPropertyTest {
     private int revivals;
     private int packedBlocks;
     private int missed;
+    private int filtered;
 
     Years(Random random) {
       this.random = random;
@@ -207,10 +212,11 @@ class RetirementPropertyTest {
       deliver();
       retire(Integer.MAX_VALUE);
       SALES.forEach(this::compare);
+      assertThat(packs.insist(() -> imagesIn(owner))).isNotEmpty().isEqualTo(imagesIn(twin));
       assertThat(Replicas.contents(blankStore.save())).isEqualTo(Replicas.contents(ownerStore));
       assertThat(owner.packsAfter(ByteString.EMPTY, Integer.MAX_VALUE))
           .containsExactlyInAnyOrderElementsOf(packs.byId.keySet());
-      assertThat(List.of(revivals, packedBlocks, missed, packs.fetches))
+      assertThat(List.of(revivals, packedBlocks, missed, filtered, packs.fetches))
           .allMatch(count -> count > 0);
 
       SALES.forEach(this::revive);
@@ -332,7 +338,9 @@ class RetirementPropertyTest {
       int first = lots.getOrDefault(sale, 0) + 1;
       int last = lots.merge(sale, 1 + random.nextInt(4), Integer::sum);
       for (int lot = first; lot <= last; lot++) {
-        send(staff(sale).setPutLot(Saleroom.lot("" + lot).setEndsAt(now + SECOND)));
+        var spec = Saleroom.lot("" + lot).setEndsAt(now + SECOND).addImages(lot + ".jpg");
+        spec.addAttributes(pick(MATERIALS)).setNotice(pick(List.of("", "Chipped")));
+        send(staff(sale).setPutLot(spec));
       }
       register(sale);
       send(
@@ -533,7 +541,15 @@ class RetirementPropertyTest {
           if (kind == Query.Kind.HOUSE_EVENTS && !cursors.isEmpty() && random.nextBoolean()) {
             query.setPosition(pick(cursors));
           }
+          if (kind == Query.Kind.FILTERED_LOTS) {
+            query.setSearch(pick(List.of("", "lot 1")));
+            query
+                .getFilterBuilder()
+                .addAttributes(pick(MATERIALS))
+                .setByEstimate(random.nextInt(2));
+          }
           Result answer = compare(query.build());
+          filtered += kind == Query.Kind.FILTERED_LOTS ? answer.getLots().getLotsCount() : 0;
           if (answer.hasFeed()) {
             cursors.add(answer.getFeed().getNext());
           }
@@ -554,6 +570,12 @@ class RetirementPropertyTest {
       assertThat(without).isIn(expected, AuctionMachine.PACK_MISSING);
       missed += without.equals(expected) ? 0 : 1;
       return parse(expected);
+    }
+
+    private static List<String> imagesIn(AuctionMachine machine) {
+      List<String> images = new ArrayList<>();
+      machine.listings().forEachImage((sale, image) -> images.add(sale + "/" + image));
+      return images;
     }
 
     private String lotOf(String sale) {

@@ -13,6 +13,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -103,6 +105,13 @@ class LostCellTest {
           .toList();
     }
 
+    /** Damages every snapshot of the shard that has the sale. */
+    void damageTheSalesShard() {
+      int shard =
+          replicas().stream().filter(it -> it.getOpenLots() > 0).findAny().orElseThrow().getShard();
+      sale.store.unreadable = Pattern.compile("/runs/0*%x/".formatted(shard)).asPredicate();
+    }
+
     void requireKept(long price, Lot settled) {
       assertThat(sale.view(LOT).getPrice()).isEqualTo(price);
       assertThat(Messages.isClosed(sale.view(settled).getStatus())).isTrue();
@@ -188,8 +197,6 @@ class LostCellTest {
     var site = new Site(3, 3);
     long price = site.sale.bid();
     Lot settled = site.sale.settleOne();
-    // The next test has old machines that hold more.
-    site.sale.awaitArchived();
     List<Machine.Snapshot> frozen = site.lost.stream().map(Machine::snapshot).toList();
     site.replace();
     site.vouchUntil(stage);
@@ -260,10 +267,47 @@ class LostCellTest {
     assertThat(answers).noneMatch(Result::hasReceipt);
   }
 
-  /** A name is an address here, so two old machines run on beside one replacement. */
+  /** Only that shard's archive might show that the cell is alive, as the next test has it. */
+  @Test
+  @Tag("known-limit")
+  void oneUnreadableShardStillKeepsTheOthersWaiting() {
+    var site = new Site(5, 3);
+    long price = site.sale.bid();
+    Lot settled = site.sale.settleOne();
+    site.sale.awaitArchived();
+    site.damageTheSalesShard();
+    site.replace();
+    site.vouchFor(30_000);
+    site.world.run(30_000);
+    assertThat(site.replicas()).isNotEmpty().noneMatch(ReplicaStatus::getOwner);
+
+    site.sale.store.unreadable = _ -> false;
+    site.vouchFor(30_000);
+    site.requireWhole(price, settled);
+  }
+
+  @Test
+  void noIdleShardIsGivenUpWhileALiveCellsBusyOneIsUnreadable() {
+    var site = new Site(5, 3);
+    site.sale.awaitArchived();
+    site.damageTheSalesShard();
+    watchACellThatIsOnlyCutOff(site);
+  }
+
   @Test
   void nothingIsGivenUpWhileTheCellIsOnlyCutOffAndStillArchives() {
     var site = new Site(5, 3);
+    var cuts = watchACellThatIsOnlyCutOff(site);
+    assertThat(Cluster.replicasOn(site.lost.getFirst()))
+        .anyMatch(it -> it.getArchive().getLastStamp() > 0);
+
+    cuts.forEach(site.sale.cluster.network::mend);
+    site.sale.bid();
+    site.sale.settleOne();
+  }
+
+  /** A name is an address here, so two old machines run on beside one replacement. */
+  private static List<SimNetwork.Cut> watchACellThatIsOnlyCutOff(Site site) {
     Machine replacement = site.lost.getFirst();
     List<String> cutOff = site.names.subList(1, 3);
     List<String> rest = new ArrayList<>(List.of("operator", replacement.name));
@@ -277,16 +321,12 @@ class LostCellTest {
     Operator.Survey survey = site.sale.answer(operator::survey);
     Vouching vouching = operator.plan(site.names, survey);
     assertThat(vouching.absentees(survey.statuses).orElseThrow()).contains("on empty folders");
-    for (long end = site.world.time() + 30_000; site.world.time() < end; ) {
+    for (long end = site.world.time() + 60_000; site.world.time() < end; ) {
       survey = site.sale.answer(operator::survey);
       operator.tell(replacement.name, vouching.request(survey.statuses).orElseThrow());
     }
     assertThat(vouching.archiveEnds()).isEmpty();
     assertThat(site.replicas()).noneMatch(it -> Epoch.isVouched(it.getFencingToken()));
-    assertThat(Cluster.replicasOn(replacement)).anyMatch(it -> it.getArchive().getLastStamp() > 0);
-
-    cuts.forEach(site.sale.cluster.network::mend);
-    site.sale.bid();
-    site.sale.settleOne();
+    return cuts;
   }
 }
