@@ -12,6 +12,6 @@
 
 **Not chosen for the hung store.** Asking the archive first for a while after a failure still makes the first reads wait 10 s, and again whenever that while ends.
 
-**Cost.** A backup with photographs is read once more, and loads one shard at a time into a temporary folder. That was not timed on a large cluster. An uncached read takes a thread, and a store that needs over 0.5 s has the archive read too.
+**Cost.** The shards of a backup with photographs are read once more, and loaded one at a time into a temporary folder. That was not timed on a large cluster. An uncached read takes a thread, and a store that needs over 0.5 s has the archive read too.
 
 **Tests.** `ArchivedPhotographsTest` and `PhotographsIT`.

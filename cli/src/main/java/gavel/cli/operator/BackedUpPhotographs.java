@@ -9,8 +9,8 @@ import gavel.protocol.directory.BackupPart;
 import gavel.storage.ScratchDatabase;
 import gavel.storage.archive.Stores;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.PrintWriter;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -20,38 +20,36 @@ final class BackedUpPhotographs {
   private BackedUpPhotographs() {}
 
   /** Call after the shards have been copied, so that it finds all that their lots name. */
-  static int write(String url, BackupFile out) throws IOException {
+  static List<String> write(String url, BackupFile out) throws IOException {
     ObjectStore store = Stores.openPlain(url);
     List<String> names = PhotographNames.in(store);
     for (String name : names) {
       var copy = BackupPart.Photograph.newBuilder().setName(name).setJpeg(store.get(name));
       out.write(BackupPart.newBuilder().setPhotograph(copy).build());
     }
-    return names.size();
+    return names;
   }
 
-  /** Reads a backup, and returns the sales whose lots name a photograph that it lacks. */
-  static List<String> salesThatLackSome(BackupReader backup) throws IOException {
+  /** The sales whose lots name a photograph that is not among a new backup's files. */
+  static List<String> salesThatLackSome(BackupReader backup, List<String> files)
+      throws IOException {
     var check = new PhotographCheck();
-    Set<String> files = new HashSet<>();
-    try (var scratch = new ScratchDatabase()) {
+    try (var scratch = new ScratchDatabase();
+        InputStream in = backup.open()) {
       Workspace workspace = scratch.workspaces().open();
       var shards = new Restore("", "", workspace.keyspaces());
-      backup.read(
-          part -> {
-            if (part.hasPhotograph()) {
-              files.add(part.getPhotograph().getName());
-            } else if (part.hasPairs()) {
-              shards.load(part.getPairs());
-              workspace.breathe();
-              if (part.getPairs().getLast()) {
-                workspace.await(workspace.keyspaces()::makeDurable);
-                shards.readImagesAndDiscard(part.getPairs().getShard(), check::add);
-              }
-            }
-          });
+      // The shards come between the header and all else.
+      var _ = BackupPart.parseDelimitedFrom(in);
+      for (BackupPart part; (part = BackupPart.parseDelimitedFrom(in)).hasPairs(); ) {
+        shards.load(part.getPairs());
+        workspace.breathe();
+        if (part.getPairs().getLast()) {
+          workspace.await(workspace.keyspaces()::makeDurable);
+          shards.readImagesAndDiscard(part.getPairs().getShard(), check::add);
+        }
+      }
     }
-    return check.salesThatLackSome(files);
+    return check.salesThatLackSome(Set.copyOf(files));
   }
 
   /** Adds those that the store lacks. The backup must have been read once, which proves it. */

@@ -55,7 +55,7 @@ public final class BackupCommand implements Callable<Integer> {
       description = "The gateways' --photographs, to copy too. A local cluster's are by default.")
   @Nullable String photographs;
 
-  private record Written(long sales, int photographs, BackupPart digest) {}
+  private record Written(long sales, List<String> photographs, BackupPart digest) {}
 
   /** These are asked last. */
   private final Set<String> brokeOff = new HashSet<>();
@@ -89,7 +89,7 @@ public final class BackupCommand implements Callable<Integer> {
             Files.size(file),
             photographs == null
                 ? "It has no photographs. To copy them too, give --photographs."
-                : "Files of photographs: " + written.photographs + ".",
+                : "Files of photographs: " + written.photographs.size() + ".",
             BackupDigest.describe(written.digest));
     return photographs == null ? 0 : checkPhotographs(written.photographs);
   }
@@ -98,9 +98,9 @@ public final class BackupCommand implements Callable<Integer> {
    * Only an empty store changes the exit status. Staff can type the address of a photograph that
    * never was, and one house must not fail everybody's backups.
    */
-  private int checkPhotographs(int files) throws IOException {
+  private int checkPhotographs(List<String> files) throws IOException {
     List<String> sales =
-        BackedUpPhotographs.salesThatLackSome(new BackupReader(file, target, null));
+        BackedUpPhotographs.salesThatLackSome(new BackupReader(file, target, null), files);
     if (sales.isEmpty()) {
       return 0;
     }
@@ -109,7 +109,7 @@ public final class BackupCommand implements Callable<Integer> {
         .printf(
             "The backup lacks photographs of the sales %s, since %s does. Restart a gateway, which refills it from the archive, and back up again.%n",
             ArchiveJudgement.abridged(sales), photographs);
-    return files == 0 ? PhotographCheck.LACKS_SOME : 0;
+    return files.isEmpty() ? PhotographCheck.LACKS_SOME : 0;
   }
 
   /** The directory comes last, so that it names every sale that a shard's copy holds. */
@@ -127,7 +127,8 @@ public final class BackupCommand implements Callable<Integer> {
         survey = insistOn(record.getShard(), ledgers, survey, out);
       }
     }
-    int copies = photographs == null ? 0 : BackedUpPhotographs.write(photographs, out);
+    List<String> copies =
+        photographs == null ? List.of() : BackedUpPhotographs.write(photographs, out);
     long sales = copyDirectory(ledgers, out);
     return new Written(sales, copies, out.finish(target.secrets().cluster().getFirst()));
   }
