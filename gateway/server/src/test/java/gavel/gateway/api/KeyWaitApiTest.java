@@ -33,6 +33,7 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -54,14 +55,20 @@ class KeyWaitApiTest extends ApiFixture {
   @BeforeEach
   void trustASilentProvider() throws Exception {
     silent = new ServerSocket(0, 1, InetAddress.ofLiteral("127.0.0.1"));
-    var provider = IdentityProvider.parse("h,i,a,http://127.0.0.1:" + silent.getLocalPort());
-    var others = IdentityProvider.parse("other,j,a,http://127.0.0.1:" + silent.getLocalPort());
-    trusting =
-        new Tokens(
-            SECRETS, List.of(provider, others), () -> Instant.ofEpochMilli(ledger.wallMillis()));
-    gateway = gateway(false, trusting);
+    trust("h,i");
     key = new ECKeyGenerator(Curve.P_256).generate();
     token = signedBy("i");
+  }
+
+  /** Each is a house and an issuer, and asks the silent server for its keys at once. */
+  private void trust(String... providers) {
+    String rest = ",a,http://127.0.0.1:" + silent.getLocalPort();
+    trusting =
+        new Tokens(
+            SECRETS,
+            Stream.of(providers).map(each -> IdentityProvider.parse(each + rest)).toList(),
+            () -> Instant.ofEpochMilli(ledger.wallMillis()));
+    gateway = gateway(false, trusting);
   }
 
   private String signedBy(String issuer) throws JOSEException {
@@ -236,6 +243,7 @@ class KeyWaitApiTest extends ApiFixture {
 
   @Test
   void forgersWithManyAddressesLeaveRoomForAnotherHousesBids() throws JOSEException {
+    trust("h,i", "other,j");
     sender = Object::new;
     offer(Api.KEY_WAIT_BYTES / Route.SMALL_BODY, Route.SMALL_BODY);
     offer(200, 100);
