@@ -59,7 +59,9 @@ MUTATIONS = {
 root = pathlib.Path(__file__).resolve().parents[2]
 core = "ledger/consensus/src/main/java/gavel/consensus"
 for name, (owner, rule, _) in MUTATIONS.items():
-    assert (root / core / f"{owner}.java").read_text().count(rule) == 1, f"{name}: the rule has moved"
+    assert (root / core / f"{owner}.java").read_text().count(
+        rule
+    ) == 1, f"{name}: the rule has moved"
 runs = sys.argv[1] if len(sys.argv) > 1 else "5000"
 with tempfile.TemporaryDirectory() as scratch:
     copy = pathlib.Path(scratch, "gavel")
