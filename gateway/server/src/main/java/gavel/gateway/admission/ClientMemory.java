@@ -70,7 +70,9 @@ public final class ClientMemory {
   }
 
   /**
-   * Counts against a share what has just been charged for it, if that is in the last quarter.
+   * Counts against a share what has just been charged for it, if that is in the last quarter. What
+   * has grown beyond the share since it was let in {@linkplain #isOverdrawn overdraws} the budget
+   * instead, so that it takes no other share's room.
    *
    * @param loan the one that the same holder has already, if any
    * @param share null for a stranger
@@ -82,7 +84,7 @@ public final class ClientMemory {
       return loan == null ? null : loan.repay(-bytes);
     }
     Share debtor = loan == null ? share : loan.share;
-    if (bytes == 0 || debtor == null || !isInLastQuarter()) {
+    if (bytes == 0 || debtor == null || !isInLastQuarter() || !lastQuarter.hasRoom(debtor, 1)) {
       return loan;
     }
     Loan grown = loan == null ? new Loan(debtor) : loan;

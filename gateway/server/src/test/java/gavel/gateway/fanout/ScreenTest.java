@@ -144,6 +144,23 @@ class ScreenTest implements Pressure {
     }
   }
 
+  @Test
+  void norDoTheyTakeOthersRoomByAllJoiningLargeLotsAtOnce() {
+    lane.memory.charge(768 << 20);
+    var flood = new Share("h", false);
+    List<Feed> feeds =
+        IntStream.range(0, 20_000)
+            .mapToObj(n -> lane.feeds.acquire(Topics.of("s", "" + n), flood))
+            .toList();
+    ByteString state = LotView.newBuilder().setTitle("t".repeat(3000)).build().toByteString();
+    feeds.forEach(feed -> feed.updated(state));
+
+    assertThat(lane.memory.used()).isGreaterThan(1 << 30);
+    assertThat(watching(new Share("other", false), "a").watches.size()).isEqualTo(16);
+    assertThat(watching(new Share("h", true), "b").watches.size()).isEqualTo(16);
+    assertThatThrownBy(() -> watching(flood, "c")).hasMessageContaining("no room");
+  }
+
   private Screen watching(Share share, String lots) {
     Screen screen = screen();
     screen.watches.setSignedIn(share, "b");
