@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -108,6 +109,16 @@ class WaitingBidFileTest extends ApiFixture {
     ledger.schedule(4_000_000_000L, () -> ledger.mute = false);
     sendAndWait(token("other", "kit", Role.CLERK), 10_000).is(404);
     assertThat(whileItWaited.getLast()).matches(mark -> !holdsCloses(mark) && !keepsOpen(mark));
+  }
+
+  /** An open bug: the gateway cannot tell it from the own house's file, which must earn time. */
+  @Test
+  @Tag("known-limit")
+  void anotherHousesFileStillMovesEndsWhileTheSaleCannotBeRead() {
+    ledger.mute = true;
+    send("POST", SALE + "/bids/import", token("other", "kit", Role.CLERK), FILE).is(503);
+    ledger.pass(400);
+    assertThat(ledger.watermark.getKeptOpenCount()).isOne();
   }
 
   @Test
