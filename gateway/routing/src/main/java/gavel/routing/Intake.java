@@ -34,6 +34,11 @@ public final class Intake {
       return 0;
     }
 
+    /** How long the handshake waited, if it was so lately that any request may be late for it. */
+    default long delayedByDoor() {
+      return 0;
+    }
+
     default Share share() {
       return Share.UNKNOWN;
     }
@@ -329,7 +334,7 @@ public final class Intake {
   Reading reading() {
     Connection source = source();
     if (source != null && door.isJammed()) {
-      door.bidWaited(source.waitedAtDoor());
+      door.bidWaited(source.delayedByDoor());
     }
     return resumed != null ? resumed : present();
   }

@@ -82,7 +82,7 @@ class JammedDoorsTest extends ClosingLot {
   }
 
   private void bidAfterWaitingAtTheDoor(long readAt, long wait) {
-    record Waited(long openedAt, long acceptedAt, long quietFor, long waitedAtDoor)
+    record Waited(long openedAt, long acceptedAt, long quietFor, long delayedByDoor)
         implements Intake.Connection {}
     ByteString bid = command(LOT.id(), 100).toByteString();
     Consumer<Router> read =

@@ -120,6 +120,7 @@ public final class Inlet extends ChannelDuplexHandler implements Intake.Connecti
   private Reader reader;
   private long openedAt = Long.MIN_VALUE;
   private long waitedAtDoor;
+  private boolean isFirstRequest = true;
   private int heldBytes;
 
   /** A read that holds no bid, and waits ahead of any chunk. */
@@ -165,7 +166,7 @@ public final class Inlet extends ChannelDuplexHandler implements Intake.Connecti
 
   /** Call once the request for which the client connected has had its answer. */
   public void forgetDoor() {
-    waitedAtDoor = 0;
+    isFirstRequest = false;
   }
 
   /** Gives the connection another use. */
@@ -234,6 +235,11 @@ public final class Inlet extends ChannelDuplexHandler implements Intake.Connecti
 
   @Override
   public long waitedAtDoor() {
+    return isFirstRequest ? delayedByDoor() : 0;
+  }
+
+  @Override
+  public long delayedByDoor() {
     // A request that comes long after the handshake did not wait for it.
     return scheduler.loop.millis() - acceptedAt < Deadlines.ANSWER ? waitedAtDoor : 0;
   }

@@ -79,6 +79,25 @@ class NewcomerTest implements Loop, Inlet.Reader {
     assertThat(inlet.waitedAtDoor()).isZero();
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aBidThatFollowsAnUpgradeOrAnAnswerWasAlsoDelayedByTheWait(boolean isStream)
+      throws IOException {
+    channel.writeInbound(Unpooled.wrappedBuffer(hello("chromium-request")));
+    isShut = false;
+    pass(400);
+    if (isStream) {
+      inlet.handTo(this);
+    } else {
+      inlet.forgetDoor();
+    }
+
+    assertThat(inlet.waitedAtDoor()).isZero();
+    assertThat(inlet.delayedByDoor()).isEqualTo(400);
+    pass(Deadlines.ANSWER);
+    assertThat(inlet.delayedByDoor()).isZero();
+  }
+
   @Test
   void oneThatHasHungUpGetsNoHandshake() throws IOException {
     channel.writeInbound(Unpooled.wrappedBuffer(hello("chromium-stream")));
