@@ -40,5 +40,6 @@ This was not run at full size. A storm whose jam delays real bids across the end
 
 - A close in a jam, or within 2 s of one, is up to 1.7 s late.
 - A client that hangs up after less than 1 s at the door, or whose handshake then takes so long that it is 1.5 s behind in all, no longer moves the end. The bundled clients do not hang up so soon.
+- A jam that begins in the last 0.5 s is declared only after the close, so a bid that waits in it is lost. A separately run test saw that once, and `JammedDoorsTest` pins it. No fix was tried.
 - A delayed bid in any sale counts for all that are due, and so does a late one while their closes wait.
 - Each bid costs one more look at the clock.

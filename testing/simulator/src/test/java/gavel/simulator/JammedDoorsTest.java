@@ -13,6 +13,7 @@ import gavel.routing.Router;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -49,6 +50,16 @@ class JammedDoorsTest extends ClosingLot {
     bidAfterWaitingAtTheDoor(-150 + wait + 300, wait);
 
     assertThat(closed().getView().getStatus()).isEqualTo(LotStatus.SOLD);
+  }
+
+  /** An open bug: no connection has waited 0.5 s by the end, so the lot closes first. */
+  @Test
+  @Tag("known-limit")
+  void oneInAJamThatBeginsInTheLastHalfSecondIsStillLost() {
+    jamDoors(250, 750, 550);
+    bidAfterWaitingAtTheDoor(300, 550);
+
+    assertThat(closed().getView().getStatus()).isNotEqualTo(LotStatus.SOLD);
   }
 
   @Test
