@@ -275,6 +275,7 @@ commit, `1a6cd07`, so their hashes here only tell them apart.
 - [Two rare alarms from separate checkers](two-false-alarms.md)
 - [What the loosened checks had hidden](loosened-checks.md)
 - [Stricter checks for 0.8.0](stricter-checks-of-0.8.0.md)
+- [Finding races in the browser tests](finding-races-in-browser-tests.md)
 - [A stricter gate](stricter-gate.md)
 - [The alarms that were never traced](untraced-alarms.md)
 - [What became of each known bug and lead](known-bugs-of-0.3.0.md)
