@@ -40,7 +40,9 @@ final class BackedUpPhotographs {
       var shards = new Restore("", "", workspace.keyspaces());
       // The shards come between the header and all else.
       var _ = BackupPart.parseDelimitedFrom(in);
-      for (BackupPart part; (part = BackupPart.parseDelimitedFrom(in)).hasPairs(); ) {
+      for (BackupPart part = BackupPart.parseDelimitedFrom(in);
+          part.hasPairs();
+          part = BackupPart.parseDelimitedFrom(in)) {
         shards.load(part.getPairs());
         workspace.breathe();
         if (part.getPairs().getLast()) {
