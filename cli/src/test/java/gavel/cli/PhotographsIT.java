@@ -45,7 +45,7 @@ class PhotographsIT {
     gavel("photos", shoot, "--sale=spring", "--dir", dir).succeeded();
     String large = gateway + staff.get(SALE + "/lots/1/entry").body().at("/images/0").asString();
     Path backup = temp.resolve("backup");
-    assertThat(gavel("backup", backup, "--dir", dir).succeeded()).contains("photographs: 3");
+    assertThat(gavel("backup", backup, "--dir", dir).succeeded()).contains("photographs: 5");
 
     Path copy = onlyFile(dir.resolve("archive/photographs"), "-small.jpg");
     byte[] whole = Files.readAllBytes(copy);
@@ -78,7 +78,7 @@ class PhotographsIT {
     lose(folder.photographsDir());
     lose(dir.resolve("archive"));
     lose(folder.dataDir("ledger-1"));
-    assertThat(gavel("restore", backup, "--dir", dir).succeeded()).contains("lacked 3");
+    assertThat(gavel("restore", backup, "--dir", dir).succeeded()).contains("lacked 5");
     gavel("up", "--dir", dir, "--detach").succeeded();
     var impatient = new ApiClient(gateway, folder.read().staffToken()).keyed("autumn");
     var autumn =

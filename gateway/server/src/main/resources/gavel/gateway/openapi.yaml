@@ -1176,7 +1176,7 @@ paths:
     get:
       operationId: getPhotograph
       tags: [Lots]
-      summary: One size of a photograph, which never changes
+      summary: One size of a photograph, which never changes. A draft's needs a staff token
       security: []
       responses:
         "200":

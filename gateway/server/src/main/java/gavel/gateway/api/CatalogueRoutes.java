@@ -14,6 +14,7 @@ import gavel.protocol.auction.Query;
 import gavel.protocol.auction.SaleView;
 import io.netty.handler.codec.http.FullHttpResponse;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -109,12 +110,21 @@ final class CatalogueRoutes {
     // An edit that changes nothing is saved too, since only the ledger knows whether it is a retry.
     withEntry(
         call,
-        (sale, lot) ->
-            save(
-                call,
-                sale,
-                LotJson.edited(lot.getSpec(), call.request().fields(), SaleJson.zone(sale)),
-                saved -> Responses.ok(out -> LotJson.fullEntry(out, saved))));
+        (sale, lot) -> {
+          LotSpec spec =
+              LotJson.edited(lot.getSpec(), call.request().fields(), SaleJson.zone(sale));
+          Set<String> added = PhotographAccess.idsIn(List.of(spec));
+          added.removeAll(PhotographAccess.idsIn(List.of(lot.getSpec())));
+          PhotographAccess.record(
+              call,
+              added,
+              () ->
+                  save(
+                      call,
+                      sale,
+                      spec,
+                      saved -> Responses.ok(out -> LotJson.fullEntry(out, saved))));
+        });
   }
 
   /**

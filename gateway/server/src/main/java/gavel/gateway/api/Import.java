@@ -14,6 +14,7 @@ import gavel.routing.Failure;
 import gavel.routing.Outcome;
 import io.netty.handler.codec.http.FullHttpResponse;
 import java.util.List;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
@@ -38,6 +39,7 @@ final class Import {
 
   private final ApiCall call;
   private final List<ByteString> steps;
+  private final Set<String> photographs;
   private final Render render;
 
   /** In a dry run, by step: what its rows would change. */
@@ -64,6 +66,7 @@ final class Import {
     this.render = render;
     namesChanges = call.request().flag("dry_run");
     List<ByteString> plain = ImportSteps.of(namesChanges ? asDryRun(list) : list);
+    photographs = namesChanges ? Set.of() : PhotographAccess.idsIn(list.getPutLots().getLotsList());
     steps = reading == null ? plain : ImportSteps.withReading(plain, reading);
   }
 
@@ -78,7 +81,7 @@ final class Import {
   }
 
   void start() {
-    resume(0);
+    PhotographAccess.recordNew(call, photographs, () -> resume(0));
   }
 
   /** Sends a step, and as many of those after it as may be in flight. The last goes alone. */

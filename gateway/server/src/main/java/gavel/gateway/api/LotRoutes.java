@@ -156,17 +156,18 @@ final class LotRoutes {
     Request request = call.request();
     request.requireObject();
     call.withTerms(
-        sale ->
-            call.command(
-                request.readBy(
-                    sale,
-                    request
-                        .command()
-                        .setPutLot(
-                            LotJson.spec(request.lot(), request.fields(), SaleJson.zone(sale)))),
-                result ->
-                    Responses.saved(
-                        result.getCreated(), out -> LotJson.entry(out, result.getLot()))));
+        sale -> {
+          var spec = LotJson.spec(request.lot(), request.fields(), SaleJson.zone(sale));
+          Command save = request.readBy(sale, request.command().setPutLot(spec));
+          PhotographAccess.recordNewInLot(
+              call,
+              PhotographAccess.idsIn(List.of(spec)),
+              () -> call.command(save, LotRoutes::saved));
+        });
+  }
+
+  private static FullHttpResponse saved(Result result) {
+    return Responses.saved(result.getCreated(), out -> LotJson.entry(out, result.getLot()));
   }
 
   static void putMany(ApiCall call) {

@@ -16,6 +16,7 @@ import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpHeaderNames;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 
 /** Matches files to lots, keeps the copies that their sender has resized, and serves them. */
 final class PhotographRoutes {
@@ -131,7 +132,7 @@ final class PhotographRoutes {
     Size size = Size.of(call.request().id("size"));
     call.offLane(
         store.uploaders(),
-        () -> store.keep(call.request().caller().house(), id, size, call.request().body()),
+        () -> store.keep(PhotographAccess.useBy(call), id, size, call.request().body()),
         created -> call.reply(Responses.saved(created, out -> out.flag("stored", true))));
   }
 
@@ -152,15 +153,20 @@ final class PhotographRoutes {
           if (missing.isPresent()) {
             throw Problem.invalid("send every size of " + missing.get().name() + " first");
           }
-          CatalogueRoutes.amend(
-              call,
-              (_, spec) ->
-                  spec.toBuilder()
-                      .clearImages()
-                      .addAllImages(Images.with(spec.getImagesList(), uploads))
-                      .build(),
-              (changed, lot) -> Responses.saved(changed, out -> LotJson.entry(out, lot)));
+          var ids = uploads.stream().map(Images.Upload::id).collect(Collectors.toSet());
+          PhotographAccess.record(call, ids, () -> addToLot(call, uploads));
         });
+  }
+
+  private static void addToLot(ApiCall call, List<Images.Upload> uploads) {
+    CatalogueRoutes.amend(
+        call,
+        (_, spec) ->
+            spec.toBuilder()
+                .clearImages()
+                .addAllImages(Images.with(spec.getImagesList(), uploads))
+                .build(),
+        (changed, lot) -> Responses.saved(changed, out -> LotJson.entry(out, lot)));
   }
 
   private static Images.Upload upload(ApiCall call, Fields file) {
@@ -177,18 +183,23 @@ final class PhotographRoutes {
     String id = call.request().id("photograph");
     Size size = Size.of(call.request().id("size"));
     byte[] cached = store.cached(id, size);
+    Consumer<byte[]> reply =
+        file -> PhotographAccess.check(call, id, audience -> call.reply(jpeg(file, audience)));
     if (cached != null) {
-      call.reply(jpeg(cached));
+      reply.accept(cached);
     } else {
-      call.offLane(store.readers(), () -> store.read(id, size), file -> call.reply(jpeg(file)));
+      call.offLane(store.readers(), () -> store.read(id, size), reply);
     }
   }
 
-  private static FullHttpResponse jpeg(byte[] file) {
+  private static FullHttpResponse jpeg(byte[] file, PhotographAccess.Audience audience) {
     FullHttpResponse response = Responses.bytes(200, "image/jpeg", file);
+    boolean isPublic = audience == PhotographAccess.Audience.ANYONE;
     response
         .headers()
-        .set(HttpHeaderNames.CACHE_CONTROL, "public, max-age=31536000, immutable")
+        .set(
+            HttpHeaderNames.CACHE_CONTROL,
+            isPublic ? "public, max-age=31536000, immutable" : "no-store")
         .set("x-content-type-options", "nosniff");
     return response;
   }

@@ -61,13 +61,21 @@ public final class ArchivedPhotographs implements ObjectStore {
 
   @Override
   public ByteString get(String name) throws IOException {
-    var fromStore = new FutureTask<>(() -> store.get(name));
+    return read(name, from -> from.get(name));
+  }
+
+  private interface Read<T> {
+    T from(ObjectStore store) throws IOException;
+  }
+
+  private <T> T read(String name, Read<T> read) throws IOException {
+    var fromStore = new FutureTask<>(() -> read.from(store));
     Thread.ofPlatform().name("photograph").daemon().start(fromStore);
     try {
       try {
         return fromStore.get(STORES_TURN.toNanos(), TimeUnit.NANOSECONDS);
       } catch (ExecutionException | TimeoutException failure) {
-        ByteString copy = archived.get(name);
+        T copy = read.from(archived);
         if (failure.getCause() instanceof DamagedException && reconcileSoon()) {
           log.atWarn().addKeyValue("name", name).log("the store lacks an archived photograph");
         }
@@ -82,7 +90,7 @@ public final class ArchivedPhotographs implements ObjectStore {
   }
 
   /** Only the two together can say that there is no such photograph. */
-  private static ByteString lastWord(Future<ByteString> fromStore, IOException inArchive)
+  private static <T> T lastWord(Future<T> fromStore, IOException inArchive)
       throws IOException {
     try {
       return fromStore.get();
@@ -96,7 +104,7 @@ public final class ArchivedPhotographs implements ObjectStore {
 
   @Override
   public List<String> list(String prefix, String after, int most) throws IOException {
-    return store.list(prefix, after, most);
+    return read(prefix, from -> from.list(prefix, after, most));
   }
 
   @Override

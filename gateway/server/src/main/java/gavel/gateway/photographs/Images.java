@@ -23,6 +23,8 @@ public final class Images {
           "/photographs/[0-9a-f]{64}/[a-z.]+\\?(?:folder=%1$s&)?(name|listed)=%1$s"
               .formatted("((?:[^%&]++|%\\p{XDigit}{2})++)"));
 
+  private static final Pattern ANY_SIZE = Pattern.compile("/photographs/([0-9a-f]{64})/");
+
   /** A file, and the id under which the store has it. */
   public record Upload(String name, String id) {
     String address(@Nullable Source replaced) {
@@ -76,6 +78,11 @@ public final class Images {
   /** The id in the store of an image that was uploaded. */
   public static Optional<String> idOf(String image) {
     return Optional.of(image).filter(UPLOADED.asMatchPredicate()).map(it -> it.split("/", 4)[2]);
+  }
+
+  /** Likewise, even if the address has gained a host or lost its file's name. */
+  public static Optional<String> anyIdOf(String image) {
+    return ANY_SIZE.matcher(image).results().map(it -> it.group(1)).findFirst();
   }
 
   /** The files that a lot has been sent, or that the catalogue names for it. */

@@ -7,9 +7,10 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.regex.Pattern;
 
-/** The names of the copies in a store, which may hold other objects too. */
+/** The names of the copies and their uses in a store, which may hold other objects too. */
 public final class PhotographNames {
-  private static final Pattern NAME = Pattern.compile("([0-9a-f]{2})/\\1[0-9a-f]{62}-[a-z]+\\.jpg");
+  private static final Pattern NAME =
+      Pattern.compile("([0-9a-f]{2})/\\1[0-9a-f]{62}-[a-z]+\\.jpg|uses(/[0-9a-f]{64}){2}");
   private static final int FOLDERS = 256;
 
   private PhotographNames() {}
@@ -34,6 +35,7 @@ public final class PhotographNames {
           .filter(PhotographNames::isOne)
           .forEach(names::add);
     }
+    store.list(Uses.FOLDER).stream().filter(PhotographNames::isOne).forEach(names::add);
     return names;
   }
 }

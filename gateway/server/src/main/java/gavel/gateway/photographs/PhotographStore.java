@@ -8,21 +8,26 @@ import com.google.protobuf.UnsafeByteOperations;
 import gavel.auction.state.Records;
 import gavel.gateway.admission.Workers;
 import gavel.gateway.json.Problem;
+import gavel.gateway.photographs.Uses.Use;
 import gavel.ports.Background;
 import gavel.ports.ObjectStore;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
+import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Photographs in the store that all gateways share. Only {@link #cached} may run on a lane. */
+/** Photographs in the store that all gateways share. A lane may ask only what is cached. */
 public final class PhotographStore {
   private static final Logger log = LoggerFactory.getLogger(PhotographStore.class);
   private static final Pattern DIGEST = Pattern.compile("[0-9a-f]{64}");
@@ -30,6 +35,9 @@ public final class PhotographStore {
 
   /** A small file costs more than its bytes. */
   private static final int ENTRY_BYTES = 512;
+
+  private static final int CACHED_USES = 20_000;
+  private static final int WRITES_AT_ONCE = 16;
 
   private final @Nullable ObjectStore objects;
   private final Workers readers;
@@ -42,6 +50,11 @@ public final class PhotographStore {
           .build();
 
   private final Map<String, CompletableFuture<byte[]>> beingRead = new ConcurrentHashMap<>();
+
+  private final Cache<String, List<Use>> uses =
+      Caffeine.newBuilder().maximumSize(CACHED_USES).executor(Runnable::run).build();
+  private final Map<String, CompletableFuture<List<Use>>> beingListed = new ConcurrentHashMap<>();
+  private final PublishedSales published = new PublishedSales();
 
   /**
    * The bytes that each house has added through this process. Other gateways and restarts each give
@@ -73,6 +86,14 @@ public final class PhotographStore {
     return HexFormat.of().formatHex(Records.sha256((sha256 + house).getBytes(UTF_8)));
   }
 
+  public PublishedSales published() {
+    return published;
+  }
+
+  public boolean hasStore() {
+    return objects != null;
+  }
+
   /** Throws if this gateway has nowhere to keep photographs. */
   public ObjectStore requireStore() {
     if (objects == null) {
@@ -88,7 +109,8 @@ public final class PhotographStore {
   }
 
   /** Returns whether that copy is new. One that is there already stays as it is. */
-  public boolean keep(String house, String id, Size size, byte[] jpeg) {
+  public boolean keep(Use use, String id, Size size, byte[] jpeg) {
+    String house = use.house();
     var clean = UnsafeByteOperations.unsafeWrap(Jpeg.withoutMetadata(jpeg, size));
     String name = name(id, size);
     ObjectStore store = requireStore();
@@ -99,7 +121,12 @@ public final class PhotographStore {
           "too_large",
           "the store of photographs is filling, and this house has had its share; tell the operator");
     }
-    boolean isNew = call(() -> store.create(name, clean));
+    boolean isNew =
+        call(
+            () -> {
+              Uses.addFirst(store, id, use);
+              return store.create(name, clean);
+            });
     if (isNew) {
       kept.merge(house, (long) clean.size(), Long::sum);
     }
@@ -111,21 +138,48 @@ public final class PhotographStore {
         .allMatch(size -> call(() -> requireStore().has(name(id, size))));
   }
 
+  /** Returns how many of the photographs that sale had not used before. */
+  public long addUse(Use use, Set<String> ids) {
+    return ids.stream()
+        .gather(
+            Gatherers.mapConcurrent(
+                WRITES_AT_ONCE, id -> call(() -> Uses.add(requireStore(), id, use))))
+        .filter(isNew -> isNew)
+        .count();
+  }
+
+  /** As they were last read. Other sales may have used it since. */
+  public @Nullable List<Use> cachedUses(String id) {
+    return uses.getIfPresent(id);
+  }
+
+  /** Of a photograph that exists. */
+  public List<Use> readUses(String id) {
+    List<Use> read = shared(beingListed, id, () -> call(() -> Uses.of(requireStore(), id)));
+    uses.put(id, read);
+    return read;
+  }
+
   public byte @Nullable [] cached(String id, Size size) {
     return cache.getIfPresent(name(id, size));
+  }
+
+  public byte[] read(String id, Size size) {
+    String name = name(id, size);
+    return shared(beingRead, name, () -> load(name));
   }
 
   /**
    * A crowd that asks at once shares one read. The cache must not do the loading, since a lane that
    * evicts would then wait for the store.
    */
-  public byte[] read(String id, Size size) {
-    String name = name(id, size);
-    var own = new CompletableFuture<byte[]>();
-    var shared = beingRead.putIfAbsent(name, own);
+  private static <T> T shared(
+      Map<String, CompletableFuture<T>> begun, String name, Supplier<T> read) {
+    var own = new CompletableFuture<T>();
+    var shared = begun.putIfAbsent(name, own);
     if (shared == null) {
-      shared = own.completeAsync(() -> load(name), Runnable::run);
-      beingRead.remove(name);
+      shared = own.completeAsync(read, Runnable::run);
+      begun.remove(name);
     }
     try {
       return shared.join();
@@ -150,7 +204,7 @@ public final class PhotographStore {
     return PhotographNames.of(id, size);
   }
 
-  private static Problem missing() {
+  public static Problem missing() {
     return Problem.notFound("there is no such photograph");
   }
 

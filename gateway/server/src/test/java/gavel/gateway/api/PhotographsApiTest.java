@@ -18,7 +18,6 @@ import java.util.List;
 import java.util.Map;
 import javax.imageio.ImageIO;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
@@ -129,24 +128,6 @@ class PhotographsApiTest extends ApiFixture {
   }
 
   @Test
-  @Tag("known-limit")
-  void anAddressWorksForAnyoneInADraftAndAfterItsDeletion() throws IOException {
-    String draft = "/v1/sales/d";
-    put(draft, admin, "{'title':'T','currency':'GBP','kind':'live','visibility':'draft'}").is(201);
-    put(draft + "/lots/1", admin, "{'title':'Vase','opening':100}").is(201);
-    for (String size : List.of("large", "medium", "small")) {
-      String path = draft + "/photographs/" + hash("vase") + "/" + size + ".jpg";
-      send("POST", path, admin, jpeg(8)).is(201);
-    }
-    String body = "{'photographs':[{'name':'1.jpg','sha256':'%s'}]}".formatted(hash("vase"));
-    String address =
-        post(draft + "/lots/1/photographs", admin, body).json().at("/images/0").asString();
-    assertThat(get(address, NOBODY).status()).isEqualTo(200);
-    send("DELETE", draft, admin, "").is(200);
-    assertThat(get(address, NOBODY).status()).isEqualTo(200);
-  }
-
-  @Test
   void laterFilesJoinInOrderOrReplaceAndARepeatChangesNothing() throws IOException {
     put(LOT, admin, "{'title':'V','opening':100,'reserve':900,'images':['https://a.example/x']}");
     upload("1", "1_10.jpg", "ten").is(201);
@@ -254,7 +235,8 @@ class PhotographsApiTest extends ApiFixture {
     String plain = new String(jpeg(8), ISO_8859_1);
     String located = "\u00ff\u00d8\u00ff\u00e1\0\10GPS 51" + plain.substring(2) + "GPS 52";
     keep("vase", "small", located.getBytes(ISO_8859_1)).is(201);
-    assertThat(stored.values()).containsExactly(ByteString.copyFrom(jpeg(8)));
+    assertThat(stored.values())
+        .containsExactly(ByteString.copyFrom(jpeg(8)), ByteString.copyFromUtf8("h\0s"));
     upload("1", "1.jpg", "vase").is(201);
     Reply small = get(images("1").getFirst().replace("large", "small"), NOBODY).is(200);
     assertThat(small.headers().get("cache-control")).contains("immutable");
@@ -299,7 +281,8 @@ class PhotographsApiTest extends ApiFixture {
   @Test
   void aHouseMayAddHalfOfWhatIsLeftInAStoreThatIsFilling() throws IOException {
     keep("0", "large", jpeg(8)).is(201);
-    store.scarceRoom = 32L * stored.values().iterator().next().size();
+    // Each comes with the record of its sale.
+    store.scarceRoom = 32L * stored.values().iterator().next().size() + 10 * "h\0s".length();
     for (int n = 1; n < 10; n++) {
       keep("" + n, "large", jpeg(8)).is(201);
     }

@@ -49,6 +49,7 @@ class ArchivedPhotographsTest {
     both.create(VASE, JPEG);
     store.thaw = new CompletableFuture<>();
     assertThat(both.get(VASE)).isEqualTo(JPEG);
+    assertThat(both.list("0a/")).containsExactly(VASE);
     store.thaw.complete(true);
   }
 

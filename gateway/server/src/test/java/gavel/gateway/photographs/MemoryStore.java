@@ -48,6 +48,7 @@ public final class MemoryStore implements ObjectStore {
 
   @Override
   public List<String> list(String prefix, String after, int most) {
+    thaw.join();
     return objects.keySet().stream()
         .filter(name -> name.startsWith(prefix) && name.compareTo(after) > 0)
         .limit(most)
