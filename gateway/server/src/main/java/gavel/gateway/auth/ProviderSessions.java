@@ -16,7 +16,24 @@ public final class ProviderSessions {
   static final Duration BIDDERS_LIFE = Duration.ofDays(7);
   private static final Duration STAFFS_LIFE = Duration.ofHours(12);
 
+  /** Staff's life, after a provider's token of a day. */
+  private static final Duration LONGEST_USUAL_LIFE = STAFFS_LIFE.plusDays(1);
+
   private ProviderSessions() {}
+
+  /**
+   * Whether staff's token has the form of a session of 0.6.0, which named no provider. Its date is
+   * the provider's, and so a whole second. See journal/bugs/old-sessions-escaped-staff-yes.md.
+   */
+  static boolean mayBeUnnamed(Caller holder) {
+    Lineage lineage = holder.lineage();
+    long life = holder.expiresAt() - lineage.asOf();
+    return holder.role().isStaff()
+        && lineage.equals(Lineage.dated(lineage.asOf()))
+        && lineage.asOf() % 1000 == 0
+        && life >= STAFFS_LIFE.toMillis()
+        && life <= LONGEST_USUAL_LIFE.toMillis();
+  }
 
   /** Whether a token that has been verified is a provider's. Only Gavel's own use HMAC. */
   public static boolean isProviders(String token) {

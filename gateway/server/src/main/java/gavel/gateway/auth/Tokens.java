@@ -28,6 +28,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Tokens {
   private static final String ISSUER = "gavel";
+  private static final String NO_SESSION = "no_session";
   private static final String BEARER = "Bearer ";
   private static final int MAX_TOKEN_CHARS = 8192;
   private static final Pattern COMPACT = Pattern.compile("[\\w-]+\\.[\\w-]+\\.[\\w-]+");
@@ -180,6 +181,7 @@ public final class Tokens {
             .claim("as_of", lineage.asOf())
             .claim("issuers", issuers.isEmpty() ? null : issuers)
             .claim("provider", lineage.provider())
+            .claim(NO_SESSION, ProviderSessions.mayBeUnnamed(holder) ? true : null)
             .expirationTime(new Date(holder.expiresAt()))
             .build();
     String token = keys.sign(claims.toString());
@@ -313,7 +315,7 @@ public final class Tokens {
     }
   }
 
-  private static Verified ownVerdict(JWTClaimsSet claims) throws ParseException {
+  private Verified ownVerdict(JWTClaimsSet claims) throws ParseException {
     Caller caller =
         caller(
             claims,
@@ -322,6 +324,14 @@ public final class Tokens {
             claims.getStringClaim("role"),
             claims.getStringClaim("sale"),
             lineage(claims));
+    if (ProviderSessions.mayBeUnnamed(caller)
+        && claims.getClaim("as_of") != null
+        && claims.getClaim(NO_SESSION) == null
+        && providers.stream()
+            .anyMatch(it -> it.house().equals(caller.house()) && !it.settings().staff())) {
+      throw Problem.unauthorized(
+          "an earlier release may have had this role from a provider that signs in only bidders; get a new token");
+    }
     return new Verified(caller, null, 0);
   }
 

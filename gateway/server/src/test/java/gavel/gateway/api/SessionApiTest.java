@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.nimbusds.jose.JWSAlgorithm;
 import com.nimbusds.jose.JWSHeader;
 import com.nimbusds.jose.crypto.ECDSASigner;
+import com.nimbusds.jose.crypto.MACSigner;
 import com.nimbusds.jose.jwk.Curve;
 import com.nimbusds.jose.jwk.ECKey;
 import com.nimbusds.jose.jwk.JWKSet;
@@ -117,6 +118,31 @@ class SessionApiTest extends ApiFixture {
     get("/v1/me", clerk).is(401);
     get("/v1/me", client).is(200);
     get("/v1/me", bidder).is(200);
+  }
+
+  @Test
+  void staffsSessionFromBeforeProvidersWereNamedNeedsTheTrustToo() throws Exception {
+    long second = ledger.wallMillis() / 1000 * 1000;
+    String session = asOldRelease("admin", second, Duration.ofHours(12));
+    get("/v1/me", session).is(200);
+
+    trust("");
+    get("/v1/me", session).refuses(401, "unauthorized", "get a new token");
+    get("/v1/me", asOldRelease("bidder", second, Duration.ofHours(12))).is(200);
+    // These are what `gavel token` gave, and gives.
+    get("/v1/me", asOldRelease("admin", second - 1, Duration.ofDays(1))).is(200);
+    get("/v1/me", asOldRelease("admin", second, Duration.ofDays(30))).is(200);
+    var command = new Tokens(SECRETS, List.of(), () -> Instant.ofEpochMilli(second));
+    get("/v1/me", command.issue("h", "ada", Role.ADMIN, Duration.ofDays(1))).is(200);
+  }
+
+  /** A token as 0.6.0 wrote it. */
+  private static String asOldRelease(String role, long asOf, Duration life) throws Exception {
+    var claims = new JWTClaimsSet.Builder().issuer("gavel").subject("ada").claim("house", "h");
+    claims.claim("role", role).claim("as_of", asOf).claim("exp", asOf / 1000 + life.toSeconds());
+    var jwt = new SignedJWT(new JWSHeader(JWSAlgorithm.HS256), claims.build());
+    jwt.sign(new MACSigner(SECRETS.getFirst()));
+    return jwt.serialize();
   }
 
   private String issued(String token, String body) {
