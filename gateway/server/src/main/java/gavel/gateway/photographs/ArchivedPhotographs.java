@@ -90,8 +90,7 @@ public final class ArchivedPhotographs implements ObjectStore {
   }
 
   /** Only the two together can say that there is no such photograph. */
-  private static <T> T lastWord(Future<T> fromStore, IOException inArchive)
-      throws IOException {
+  private static <T> T lastWord(Future<T> fromStore, IOException inArchive) throws IOException {
     try {
       return fromStore.get();
     } catch (ExecutionException e) {
