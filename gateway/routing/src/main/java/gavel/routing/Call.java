@@ -44,6 +44,9 @@ final class Call {
   /** With that, the sale's own home, if it has one. */
   List<String> home = List.of();
 
+  /** And the salt that the house gets, if this is its first sale. */
+  String salt = "";
+
   /** Whose it is, so that callers can take turns. */
   String caller = "";
 

@@ -40,6 +40,7 @@ final class Locator {
     final List<Call> waiting = new ArrayList<>();
     long attempts;
     long retryAt = Long.MIN_VALUE;
+    String salt = "";
 
     Lookup(Question question, long serial) {
       this.question = question;
@@ -71,6 +72,9 @@ final class Locator {
     Lookup lookup = lookupOf(new Question(call.sale, call.house, call.home));
     call.firstLookup = lookup.attempts + 1;
     lookup.waiting.add(call);
+    if (lookup.salt.isEmpty()) {
+      lookup.salt = call.salt;
+    }
     if (lookup.attempts == 0) {
       ask(lookup);
     }
@@ -157,6 +161,7 @@ final class Locator {
             .setSale(lookup.question.sale());
     if (lookup.question.house() != null) {
       locate.setPlace(true).setHouse(lookup.question.house()).addAllHome(lookup.question.home());
+      locate.setSalt(lookup.salt);
     }
     link.send(Message.newBuilder().setLocate(locate).build());
   }

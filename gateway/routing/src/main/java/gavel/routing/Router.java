@@ -291,10 +291,19 @@ public final class Router {
     watermarks.stopping();
   }
 
-  /** Gives a sale a shard and a place in the house's list, and yields no bytes. */
+  /**
+   * Gives a sale a shard and a place in the house's list, and yields no bytes.
+   *
+   * @param salt a random text, which the house keeps if this is its first sale
+   */
   public void place(
-      String sale, String house, List<String> home, Consumer<Outcome<ByteString>> done) {
+      String sale,
+      String house,
+      List<String> home,
+      String salt,
+      Consumer<Outcome<ByteString>> done) {
     Call call = new Call(Call.Kind.QUERY, sale, ByteString.EMPTY, to(done));
+    call.salt = salt;
     call.house = house;
     call.home = home;
     calls.start(call, permit);

@@ -14,6 +14,7 @@ import gavel.protocol.directory.Facts;
 import gavel.protocol.directory.HouseCaller;
 import gavel.protocol.directory.HouseHome;
 import gavel.protocol.directory.HousePrefix;
+import gavel.protocol.directory.HouseSalt;
 import gavel.protocol.directory.NodeRecord;
 import gavel.protocol.directory.Policy;
 import gavel.protocol.directory.Pull;
@@ -89,6 +90,7 @@ public final class DirectoryMachine implements StateMachine {
         case SET_HOME -> setHome(change.getSetHome());
         case RESTORE_HOME -> records.write(Fact.newBuilder().setHome(change.getRestoreHome()));
         case BIND -> bind(change.getBind());
+        case KEEP_SALT -> keepSalt(change.getKeepSalt());
         case BODY_NOT_SET -> {}
       }
     }
@@ -275,6 +277,12 @@ public final class DirectoryMachine implements StateMachine {
       place(asked);
       claim(asked);
       Optional.ofNullable(records.shard(id)).ifPresent(shard -> write(Residence.bind(shard, home)));
+    }
+  }
+
+  private void keepSalt(HouseSalt salt) {
+    if (records.salt(salt.getHouse()).isEmpty()) {
+      records.write(Fact.newBuilder().setSalt(salt));
     }
   }
 

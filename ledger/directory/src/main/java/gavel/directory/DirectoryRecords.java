@@ -53,6 +53,7 @@ final class DirectoryRecords {
 
   private static final byte IDS = 8;
   private static final byte HOME = 12;
+  private static final byte SALT = 13;
 
   /** Present from a copy's first fact of an epoch until its last page. */
   private static final byte[] PARTIAL = {1, 3};
@@ -172,6 +173,12 @@ final class DirectoryRecords {
   HouseHome home(String house) {
     byte[] value = store.get(key(HOME, house));
     return value == null ? HouseHome.newBuilder().setHouse(house).build() : fact(value).getHome();
+  }
+
+  /** Empty if the house has none. */
+  String salt(String house) {
+    byte[] value = store.get(key(SALT, house));
+    return value == null ? "" : fact(value).getSalt().getSalt();
   }
 
   RevocationRecords revocations() {
@@ -372,6 +379,7 @@ final class DirectoryRecords {
           case SALE -> key(SALE, fact.getSale().getSale());
           case IDS -> key(IDS, fact.getIds().getHouse());
           case HOME -> key(HOME, fact.getHome().getHouse());
+          case SALT -> key(SALT, fact.getSalt().getHouse());
           case REVOCATION -> RevocationRecords.key(fact.getRevocation());
           case HOUSE_CHANGE -> HouseRecords.key(fact.getHouseChange());
           case BODY_NOT_SET -> throw new IllegalStateException("a fact from a newer version");
@@ -428,7 +436,7 @@ final class DirectoryRecords {
       case SHARD -> remember(fact.getShard());
       case SALE -> houses(fact.getSale()).forEach(house -> houses.remember(house, fact));
       case HOUSE_CHANGE -> houses.remember(fact.getHouseChange());
-      case IDS, HOME, REVOCATION, BODY_NOT_SET -> {}
+      case IDS, HOME, SALT, REVOCATION, BODY_NOT_SET -> {}
     }
   }
 

@@ -64,6 +64,11 @@ record DirectoryRules(int format) {
     return format >= Region.FORMAT;
   }
 
+  /** A house gets a salt with its first sale. */
+  boolean keepsSalts() {
+    return format >= 7;
+  }
+
   /** A house's home is recorded with the keys of its changes. */
   boolean keepsHomesKeys() {
     return format >= 7;

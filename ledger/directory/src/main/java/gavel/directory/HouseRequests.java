@@ -206,6 +206,7 @@ final class HouseRequests {
         () -> {
           var house = records.houses().read(read).toBuilder();
           Policy policy = records.policy();
+          house.setSalt(records.salt(read.getHouse()));
           house.setRehearsal(Recoveries.mayBeRehearsal(policy));
           house.setHasArchive(policy != null && !policy.getArchive().getId().isEmpty());
           return Answer.newBuilder().setHouse(house).build();

@@ -176,6 +176,7 @@ public final class Recoveries {
       case SALE -> Stream.empty();
       case IDS -> Stream.of(change.setClaimIds(fact.getIds()).build());
       case HOME -> Stream.of(change.setRestoreHome(fact.getHome()).build());
+      case SALT -> Stream.of(change.setKeepSalt(fact.getSalt()).build());
       case REVOCATION -> Stream.of(change.setRevoke(fact.getRevocation()).build());
       case HOUSE_CHANGE -> Stream.of(change.setChangeHouse(fact.getHouseChange()).build());
       case BODY_NOT_SET -> throw new IllegalStateException("a fact from a newer version");

@@ -36,6 +36,7 @@ final class SaleLocator {
             .setHouse(locate.getHouse())
             .setPlace(locate.getPlace())
             .addAllHome(locate.getHomeList())
+            .setSalt(locate.getSalt())
             .build();
     if (find.getHomeCount() > 0 && !copy.rules().hasRegions()) {
       reply.accept(

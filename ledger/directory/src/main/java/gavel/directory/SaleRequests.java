@@ -3,6 +3,7 @@ package gavel.directory;
 import gavel.protocol.directory.Answer;
 import gavel.protocol.directory.Change;
 import gavel.protocol.directory.FindSale;
+import gavel.protocol.directory.HouseSalt;
 import gavel.protocol.directory.ListSales;
 import gavel.protocol.directory.Relist;
 import gavel.protocol.directory.SalePlacement;
@@ -69,13 +70,25 @@ final class SaleRequests {
             .setSale(find.getSale())
             .setHouse(find.getHouse())
             .setShard(shard.get());
-    log.propose(
-        records.rules().hasRegions()
-            ? List.of(Change.newBuilder().setAdmit(sale.addAllHome(find.getHomeList())).build())
-            : List.of(
-                Change.newBuilder().setPlace(sale).build(),
-                Change.newBuilder().setClaim(sale).build()),
-        DirectoryLog.answer(reply, () -> placed(find)));
+    List<Change> changes = new ArrayList<>();
+    if (takesSalt(find)) {
+      var salt = HouseSalt.newBuilder().setHouse(find.getHouse()).setSalt(find.getSalt());
+      changes.add(Change.newBuilder().setKeepSalt(salt).build());
+    }
+    if (records.rules().hasRegions()) {
+      changes.add(Change.newBuilder().setAdmit(sale.addAllHome(find.getHomeList())).build());
+    } else {
+      changes.add(Change.newBuilder().setPlace(sale).build());
+      changes.add(Change.newBuilder().setClaim(sale).build());
+    }
+    log.propose(changes, DirectoryLog.answer(reply, () -> placed(find)));
+  }
+
+  /** A house that has had a sale may have bidders, whose ids must not change. */
+  private boolean takesSalt(FindSale find) {
+    return records.rules().keepsSalts()
+        && !find.getSalt().isEmpty()
+        && records.houses().shardsWithSales(find.getHouse()).isEmpty();
   }
 
   private Answer placed(FindSale find) {

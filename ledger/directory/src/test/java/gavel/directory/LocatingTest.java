@@ -3,12 +3,15 @@ package gavel.directory;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.ports.Link;
+import gavel.ports.Release;
 import gavel.protocol.directory.Answer;
 import gavel.protocol.directory.Ask;
 import gavel.protocol.directory.ClusterStatus;
 import gavel.protocol.directory.Drain;
 import gavel.protocol.directory.ListSales;
 import gavel.protocol.directory.SalePlacement;
+import gavel.protocol.house.ReadHouse;
+import gavel.protocol.wire.Locate;
 import gavel.protocol.wire.Located;
 import gavel.protocol.wire.Node;
 import java.util.List;
@@ -23,6 +26,26 @@ class LocatingTest {
   void form() {
     cluster.add(2);
     cluster.run(30_000);
+  }
+
+  /** Places a sale, offering its id as the salt, and returns the salt that the house then has. */
+  private String saltAfter(String house, String sale) {
+    var locate = Locate.newBuilder().setPlace(true).setHouse(house).setSale(sale).setSalt(sale);
+    assertThat(cluster.locate(3, locate.build()).getStatus()).isEqualTo(Located.Status.FOUND);
+    var read = Ask.newBuilder().setReadHouse(ReadHouse.newBuilder().setHouse(house));
+    return cluster.ask(4, Link.Role.GATEWAY, read).getHouse().getSalt();
+  }
+
+  @Test
+  void onlyAHousesFirstSaleGivesItASalt() {
+    cluster.setFormat(Release.PREVIOUS_FORMAT);
+    cluster.run(5_000);
+    assertThat(saltAfter("old", "a")).isEmpty();
+    cluster.setFormat(Release.FORMAT);
+    cluster.run(5_000);
+    assertThat(saltAfter("old", "b")).isEmpty();
+    assertThat(saltAfter("new", "c")).isEqualTo("c");
+    assertThat(saltAfter("new", "d")).isEqualTo("c");
   }
 
   @Test

@@ -8,6 +8,7 @@ import gavel.protocol.directory.Fact;
 import gavel.protocol.directory.Fact.BodyCase;
 import gavel.protocol.directory.HouseHome;
 import gavel.protocol.directory.HouseIds;
+import gavel.protocol.directory.HouseSalt;
 import gavel.protocol.directory.NodeRecord;
 import gavel.protocol.directory.Policy;
 import gavel.protocol.directory.Revocation;
@@ -75,6 +76,7 @@ class RecoveriesTest {
                       .setHouse("h")
                       .addProviders(HouseIds.Provider.newBuilder().setIssuer("i").setPrefix("p"))));
       case HOME -> Stream.of(fact.setHome(HouseHome.newBuilder().setHouse("h").addRegions("lon")));
+      case SALT -> Stream.of(fact.setSalt(HouseSalt.newBuilder().setHouse("h").setSalt("s")));
       case REVOCATION ->
           Stream.of(
               fact.setRevocation(Revocation.newBuilder().setHouse("h").setName("eve").setAt(7)));

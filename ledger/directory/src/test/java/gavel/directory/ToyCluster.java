@@ -205,6 +205,10 @@ final class ToyCluster {
             .setPlace(place)
             .addAllHome(List.of(home))
             .build();
+    return locate(via, locate);
+  }
+
+  Located locate(int via, Locate locate) {
     return call(Link.Role.GATEWAY, link -> node(via).agent.locate(link, locate)).getLocated();
   }
 

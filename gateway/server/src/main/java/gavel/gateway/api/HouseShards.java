@@ -17,6 +17,7 @@ import gavel.routing.Failure;
 import gavel.routing.Outcome;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.UUID;
 import java.util.function.Consumer;
 
 /** Reads of a whole house, from the directory and from the shards that have its sales. */
@@ -99,7 +100,8 @@ final class HouseShards {
         };
     Consumer<Outcome<ByteString>> readHouse =
         call.then(_ -> call.route(router -> router.ask(read, call.then(awaitCopy))));
-    call.route(router -> router.place(sale, house, home, readHouse));
+    String salt = UUID.randomUUID().toString();
+    call.route(router -> router.place(sale, house, home, salt, readHouse));
   }
 
   /** Asks how a shard's copy of the house stands. It is the gateway's question, whoever calls. */

@@ -13,6 +13,8 @@ import gavel.gateway.signin.MailedLinks;
 import gavel.mail.Mail;
 import gavel.protocol.auction.Query;
 import gavel.protocol.auction.SaleView;
+import gavel.protocol.directory.Ask;
+import gavel.protocol.house.ReadHouse;
 import io.netty.handler.codec.http.FullHttpResponse;
 import java.net.URI;
 import java.util.Locale;
@@ -114,14 +116,28 @@ final class SignInRoutes {
         });
   }
 
-  /** Catches up first, or a revocation just made elsewhere would end the new link too. */
   private static void mailLink(
       ApiCall call, MailedLinks links, SaleView sale, String address, String page) {
+    call.ask(
+        Ask.newBuilder().setReadHouse(ReadHouse.newBuilder().setHouse(sale.getHouse())).build(),
+        answer -> {
+          String bidder = links.bidderAt(address, answer.getHouse().getSalt());
+          signLink(
+              call,
+              sale,
+              address,
+              bidder,
+              link -> deliver(call, links, sale, address, bidder, page + "link=" + link));
+        });
+  }
+
+  /** Catches up first, or a revocation just made elsewhere would end the new link too. */
+  private static void signLink(
+      ApiCall call, SaleView sale, String address, String bidder, Consumer<String> next) {
     Revocations revocations = call.lane().tokens().revocations();
     Runnable send =
         () -> {
           revocations.requireRead();
-          String bidder = links.bidderAt(address);
           var link =
               new SignInLink(
                   UUID.randomUUID().toString(),
@@ -132,15 +148,14 @@ final class SignInRoutes {
                   Editions.epoch(sale),
                   revocations.lineageOfBidder(sale.getHouse(), bidder),
                   address);
-          String signed = SignInLink.sign(link.unsigned(), call.lane().config().tokenSecrets());
-          deliver(call, links, sale, address, page + "link=" + signed);
+          next.accept(SignInLink.sign(link.unsigned(), call.lane().config().tokenSecrets()));
         };
     revocations.catchUp(call.lane().loop(), () -> call.step(send));
   }
 
   /** A stranger may have used up what a mailbox's tags share, which must not shut a bidder out. */
   private static void deliver(
-      ApiCall call, MailedLinks links, SaleView sale, String address, String url) {
+      ApiCall call, MailedLinks links, SaleView sale, String address, String bidder, String url) {
     String title = sale.getTerms().getTitle();
     var threads = call.lane().signIns().threadsOf(sale.getHouse());
     Runnable answer =
@@ -160,7 +175,7 @@ final class SignInRoutes {
           if (isSettled) {
             answer.run();
           } else {
-            ProfileRoutes.exists(call, sale.getHouse(), links.bidderAt(address), ifAccount);
+            ProfileRoutes.exists(call, sale.getHouse(), bidder, ifAccount);
           }
         });
   }

@@ -68,9 +68,14 @@ public final class MailedLinks {
     this.nanos = nanos;
   }
 
-  /** The id of whoever can read the mail that is sent to exactly this address. */
-  public String bidderAt(String address) {
-    return SelfMade.MAILED_ID_PREFIX + Hashes.of("bidder", house, address).substring(0, ID_DIGITS);
+  /**
+   * The id of whoever can read the mail that is sent to exactly this address.
+   *
+   * @param salt the house's, which keeps the id from confirming a guess. An older house has none
+   */
+  public String bidderAt(String address, String salt) {
+    String hash = Hashes.of("bidder" + salt, house, address);
+    return SelfMade.MAILED_ID_PREFIX + hash.substring(0, ID_DIGITS);
   }
 
   /** Counts a request against its sender's network, or throws a {@link Problem}. */

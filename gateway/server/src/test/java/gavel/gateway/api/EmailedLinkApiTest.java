@@ -3,9 +3,8 @@ package gavel.gateway.api;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import gavel.gateway.admission.Client;
-import gavel.gateway.admission.Workers;
 import gavel.gateway.config.HouseSignIn;
-import gavel.gateway.signin.SignIns;
+import gavel.gateway.signin.Hashes;
 import gavel.mail.Mailer;
 import gavel.protocol.directory.Revocation;
 import jakarta.mail.MessagingException;
@@ -17,7 +16,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -157,13 +155,16 @@ class EmailedLinkApiTest extends ApiFixture {
     assertThat(mailed()).hasSize(3);
   }
 
-  /** So anyone who has the program can work it out from a guess at the address. */
   @Test
-  @Tag("known-limit")
-  void anIdFollowsFromTheHouseAndTheAddressAlone() throws Exception {
-    var outsider = new SignIns(signIns, _ -> new Workers(Runnable::run, 1, 1), () -> 0);
-    assertThat(idOf(signIn(ADA)))
-        .isEqualTo(outsider.mailedLinks("h", "https://bid.example").bidderAt(ADA));
+  void anIdConfirmsNoGuessAtTheAddressUnlessItsHouseIsFromBeforeSalts() throws Exception {
+    String guess = "https://mail.invalid|" + Hashes.of("bidder", "h", ADA).substring(0, 32);
+    String id = idOf(signIn(ADA));
+    assertThat(id).isNotEqualTo(guess);
+    gateway = gateway(false);
+    assertThat(idOf(signIn(ADA))).isEqualTo(id);
+
+    ledger.salts.clear();
+    assertThat(idOf(signIn(ADA))).isEqualTo(guess);
   }
 
   @Test

@@ -40,6 +40,7 @@ import gavel.protocol.wire.Request;
 import gavel.protocol.wire.Watermark;
 import java.time.Instant;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -104,6 +105,8 @@ final class InMemoryLedger implements Loop, Network {
   private HouseHome home = HouseHome.getDefaultInstance();
 
   boolean hasArchive;
+
+  final Map<String, String> salts = new HashMap<>();
 
   private record Task(long due, long order, Runnable work) {}
 
@@ -250,6 +253,7 @@ final class InMemoryLedger implements Loop, Network {
           .setRefusal("no_place_at_home");
     }
     if (locate.getPlace()) {
+      salts.putIfAbsent(locate.getHouse(), locate.getSalt());
       housesOfSale.computeIfAbsent(locate.getSale(), _ -> new HashSet<>()).add(locate.getHouse());
     }
     Located.Builder located = Located.newBuilder().setId(locate.getId());
@@ -308,7 +312,10 @@ final class InMemoryLedger implements Loop, Network {
     } else if (control.getAsk().hasReadHouse()) {
       ReadHouse read = control.getAsk().getReadHouse();
       addShard(
-          answer.setHouse(directory.houses().read(read).toBuilder().setHasArchive(hasArchive)),
+          answer.setHouse(
+              directory.houses().read(read).toBuilder()
+                  .setHasArchive(hasArchive)
+                  .setSalt(salts.getOrDefault(read.getHouse(), ""))),
           read.getHouse());
     } else if (control.getAsk().hasRevoke()) {
       answer.setRevocation(revoke(control.getAsk().getRevoke()));
