@@ -1,6 +1,7 @@
 # Leaks that remain under default settings
 
 Each of these was looked at again for 0.8.0, when [backups were encrypted](encrypting-backups.md). Only the first got as far as code. The rest were weighed by reading, and left because every small fix found would do more harm than the leak.
+Three that were first left for that reason were then mended, but for what earlier releases made: [photographs](bugs/photographs-outlived-sales.md), [emailed bidders' ids](bugs/id-confirmed-an-address.md) and [staff's old sessions](bugs/old-sessions-escaped-staff-yes.md).
 
 ## An erased name stays in the state files
 
@@ -15,12 +16,10 @@ A deleted sale's events share packed blocks with other sales', some in the cold 
 
 | Leak | Fix considered | Why not |
 |---|---|---|
-| A photograph's address works for anyone, in a draft and after deletion | Ask for a token, and delete what no lot names | An `img` sends no token, and an address names no sale. One photograph may serve many of a house's sales, cold ones and restorable ones too, so a wrong count would lose it for good. An address cannot be guessed without the original file, and only staff can read a draft's |
-| An emailed bidder's id confirms a guessed address | Mix in a key for each house, but not for existing bidders | Nothing lists those. A sign-in makes no profile, so one who has only bid or won would become another person. A recovery that lost the key would do that to everybody, and lift their bars |
 | A sign-in outlives its account at the provider | Shorter sessions that a refresh token renews | A provider's outage would sign bidders out as lots close, and a token from the house's own page comes with no refresh token |
 | | The provider's back-channel logout | It is a new route. It reports the end of one browser's session, while a revocation ends all of a person's |
-| Staff's sessions from 0.6.0 escape `staff=yes` | End them as the upgrade finishes | Nothing in one tells it from a program's token, so every house's programs would stop. A session ends within 12 hours, or with its provider's token, and no staff token that it issues lasts longer |
 | Over 32 broadcasters are named by a wildcard | Name each in the header | A thousand names take tens of kilobytes, and proxies refuse such a page |
 | | Narrow the policy by a `meta` tag | It must also list each sale's gateways, so pages would be compressed again in a storm. It would gain little while images may come from any `https:` host |
+| | Keep the wildcard only under the page's own host | A house's pages at its own domain would then get the long header. Exact names also keep open pages from a broadcaster that is added in a storm |
 | A ledger can destroy the archive | Credentials that cannot delete | The store's own expiry goes by age, and cannot know what a restore still needs. Versioning is the guard, and the manual says so |
 | A home does not bind the directory, the archive or backups | A store for each region | That is a new feature, and a restore would then need every region's store |
