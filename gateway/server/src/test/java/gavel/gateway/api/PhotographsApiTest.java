@@ -282,7 +282,7 @@ class PhotographsApiTest extends ApiFixture {
   void aHouseMayAddHalfOfWhatIsLeftInAStoreThatIsFilling() throws IOException {
     keep("0", "large", jpeg(8)).is(201);
     // Each comes with the record of its sale.
-    store.scarceRoom = 32L * stored.values().iterator().next().size() + 10 * "h\0s".length();
+    store.scarceRoom = 32L * stored.values().iterator().next().size() + 10L * "h\0s".length();
     for (int n = 1; n < 10; n++) {
       keep("" + n, "large", jpeg(8)).is(201);
     }
