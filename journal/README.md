@@ -27,6 +27,7 @@ commit, `1a6cd07`, so their hashes here only tell them apart.
 - [A node that was long away must be proven again](absences.md)
 - [A logged absence](logged-absence.md)
 - [Which waits beside an absence could go](waits-beside-an-absence.md)
+- [What a lost cell still waits for](what-a-lost-cell-still-waits-for.md)
 - [What no rule can fix, even by waiting](what-waiting-cannot-fix.md)
 - [A restore and a vouch are one recovery](one-recovery.md)
 - [Shard time comes from a quorum of clocks](shard-time.md)
@@ -275,6 +276,7 @@ commit, `1a6cd07`, so their hashes here only tell them apart.
 - [Two rare alarms from separate checkers](two-false-alarms.md)
 - [What the loosened checks had hidden](loosened-checks.md)
 - [Stricter checks for 0.8.0](stricter-checks-of-0.8.0.md)
+- [A second reading of tests that were changed with their fixes](second-reading-of-changed-tests.md)
 - [Finding races in the browser tests](finding-races-in-browser-tests.md)
 - [A stricter gate](stricter-gate.md)
 - [The alarms that were never traced](untraced-alarms.md)

@@ -29,7 +29,7 @@ final class PhotographCheck {
 
   /** For any thread. */
   void add(String sale, String image) {
-    Images.idOf(image).ifPresent(id -> shown.add(new Shown(sale, id)));
+    Images.anyIdOf(image).ifPresent(id -> shown.add(new Shown(sale, id)));
   }
 
   /** Those with a photograph of which some size is not among these files. */

@@ -75,12 +75,7 @@ public final class Images {
     return images;
   }
 
-  /** The id in the store of an image that was uploaded. */
-  public static Optional<String> idOf(String image) {
-    return Optional.of(image).filter(UPLOADED.asMatchPredicate()).map(it -> it.split("/", 4)[2]);
-  }
-
-  /** Likewise, even if the address has gained a host or lost its file's name. */
+  /** The id of an uploaded image, even if its address has gained a host or lost its name. */
   public static Optional<String> anyIdOf(String image) {
     return ANY_SIZE.matcher(image).results().map(it -> it.group(1)).findFirst();
   }
