@@ -15,6 +15,6 @@
 
 **Cost.** A node that was really off for a week deletes nothing for a further week while it is an owner, and `in_force_from` does not show that. Each node makes one more small write an hour.
 
-**What remains.** A jump of under two days deletes that much early. A node knows nothing of a jump from before it joined, so [a replacement deletes at once](bugs/new-ledger-missed-a-jump.md).
+**What remains.** A jump of under two days deletes that much early. A node knows nothing of a jump from before it joined, nor of one during a restart in its first hour, so [those delete at once](bugs/new-ledger-missed-a-jump.md).
 
 **Tests.** `ColdStoreTest.clocksThatJumpYearsAheadDeleteNothingForAMonth`, running and across a restart, and `ArchiveExpiryTest.clocksThatJumpYearsAheadLeaveTheTimeBeforeThatToRestore`. Both failed without it.

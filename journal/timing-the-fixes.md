@@ -46,3 +46,22 @@ That has TLS and an archive. **A row differs from the one above by the change th
 - **The quick compiler alone** took about a fifth off the gateway's work.
 - **No other step shows a gain or a lasting loss.** One build's runs differ by a third, so a change of less than that is unseen. `06cbeffe` had the worst run, and its ledgers worked 1 s more, but later rows that contain it do not.
 - **It missed [the one real loss](a-gateway-in-the-storm.md),** at `028ebb01`. A gateway here has two fast cores and no tunnel, so its answers are never slow enough for browsers to open more connections.
+
+## The later fixes
+
+These ran in the same way on another machine, with the tool of `ed1f9632`. Its host was busy in the first round. No run had a violation, and no step shows a gain or a loss.
+
+| Commit | Change | Screens, ms | Receipts, ms | Closes, ms |
+|---|---|---|---|---|
+| `ef269d6e` | The start | 172, 173, 154 | 103, 16, 16 | 10, 9, 9 |
+| `68d17e55` | Let a close wait for a briefly jammed door | 172, 146, 204 | 15, 15, 23 | 8, 10, 7 |
+| `e6d6f0b1` | Share rates, and the room for bids that await keys, by house | 236, 204, 169 | 14, 15, 19 | 8, 9, 12 |
+| `8e3c149c` | Judge a modest bidder's room by its share, and not by an estimate | 224, 136, 168 | 21, 13, 16 | 9, 9, 12 |
+| `ceab59fa` | Keep lots open when a gateway loses all its clients at once | 143, 207, 142 | 13, 19, 18 | 8, 9, 9 |
+| `faee9111` | Record a gateway's warm code again | 152, 198, 149 | 15, 17, 13 | 11, 10, 8 |
+| `348a5aed` | Trust neither a jumped clock nor a disk's cold marks | 211, 226, 139 | 14, 16, 13 | 10, 10, 8 |
+| `7cf06471` | Date a freed client by what freed them, and carry a waiting lot's bids whole | 232, 147, 142 | 13, 14, 15 | 12, 10, 10 |
+| `557dad20` | Let an edition stand when a healthy shard enters a new epoch | 157, 154, 118 | 16, 16, 13 | 7, 10, 12 |
+| `5ce9c984` | Let nothing from inside hide a dead balancer, and bound feigned losses | 136, 168, 132 | 15, 16, 20 | 9, 8, 8 |
+| `a78d8f88` | Count a stream's bid as kept out by a jammed door | 155, 272, 135 | 14, 19, 13 | 9, 9, 7 |
+| `ed1f9632` | The last of the series | 196, 185, 125 | 14, 17, 12 | 12, 8, 10 |

@@ -6,10 +6,11 @@
 
 **Cause.** [The guard](../clock-jumps.md) saved the time that it had seen only after an hour, and each node knows only of its own jumps.
 
-**Fix.** It saves the first time that it sees. The drill of retention periods had relied on the gap, and now skips its days in steps of 46 hours.
+**This is open.** Saving the first time that a node sees cured the first hour, on real processes too, for one more flush at a first start. That was undone.
 
-**Left.** The replacement. The wait would have to pass between peers, or lie in the directory, and neither has been tried.
+The extra flush shifts the simulator's random draws, and three tests then went wrong. `InvitationTest`'s set-up could not find a new sale after its 200 ms, and one close in `QueuedLaneTest` came after 56 ms, just over its bound. `HousesApartTest` no longer caught its planted bug.
+So those hold only for their own draws. They must be traced and made to hold on any seed, with no wider limit, before the fix returns.
 
-**Cost.** One more flush at a ledger's first start.
+For the replacement, the wait would have to pass between peers, or lie in the directory. Neither has been tried.
 
-**Test.** `ColdStoreTest.norDoTheyInTheLedgersFirstHour`.
+**Test.** `ColdStoreTest.aJumpAcrossARestartInALedgersFirstHourStillDeletes` pins it.

@@ -44,7 +44,9 @@ public final class ClockJumps {
 
   /** Call often, with a shard's time. */
   public void see(long now) {
-    if (seen != 0 && now - seen > LEAST_JUMP_MILLIS) {
+    if (seen == 0) {
+      savedAt = now;
+    } else if (now - seen > LEAST_JUMP_MILLIS) {
       jumpedTo = now;
       waitsUntil = Math.max(waitsUntil, now + Math.min(now - seen, LONGEST_WAIT_MILLIS));
       LOG.atWarn()
